@@ -75,6 +75,31 @@ func (a *app) inEveryCell(work cellWork, checks ...cellStep) func(*cobra.Command
 	}
 }
 
+// withAllCells is operating for a command that leads the cells in step, and so can do without none.
+func (a *app) withAllCells(run func(cmd *cobra.Command, args []string, cells []*operator.Client) error) func(*cobra.Command, []string) error {
+	alone := a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		return run(cmd, args, []*operator.Client{service})
+	})
+	return func(cmd *cobra.Command, args []string) error {
+		if a.cellsPath() == "" {
+			return alone(cmd, args)
+		}
+		calls, err := a.callCells(cmd, args)
+		if err != nil {
+			return err
+		}
+		defer calls.close()
+		if err := calls.outcome(); err != nil {
+			return err
+		}
+		var cells []*operator.Client
+		for _, c := range calls {
+			cells = append(cells, c.service)
+		}
+		return run(cmd, args, cells)
+	}
+}
+
 // ownNodes is a check that leaves each cell only the names and patterns that match its nodes.
 func ownNodes(c *cellCall) error {
 	if len(c.args) == 0 {

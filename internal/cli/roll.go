@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os/exec"
 	"slices"
 	"strings"
@@ -39,7 +40,7 @@ The roll stops at the first wave that fails. Without a COMMAND it only shows the
 Verifiers that are out of service are skipped. Those without which a region could confirm nobody are left, and the exit
 code is then 3. The API key needs only the scope drain.`,
 		Example: "  regioncheck verifiers roll\n  regioncheck verifiers roll -- ssh {}.example.com sudo systemctl restart regioncheck-verifier",
-		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		RunE: a.withAllCells(func(cmd *cobra.Command, args []string, cells []*operator.Client) error {
 			var restart []string
 			if dash := cmd.ArgsLenAtDash(); dash >= 0 {
 				args, restart = args[:dash], args[dash:]
@@ -47,7 +48,6 @@ code is then 3. The API key needs only the scope drain.`,
 					return usageErrorf("the command after -- needs {} where the verifier's name goes")
 				}
 			}
-			cells := []*operator.Client{service}
 			result, err := planRoll(cmd.Context(), cells, args)
 			if err != nil {
 				return err
@@ -71,22 +71,18 @@ code is then 3. The API key needs only the scope drain.`,
 	return command
 }
 
-// planRoll plans for the verifiers that every cell has in service, and for the regions of all.
+// planRoll plans for the verifiers that are in service in each cell that uses them, and for the regions of all.
 func planRoll(ctx context.Context, cells []*operator.Client, patterns []string) (result rollResult, err error) {
 	if len(patterns) == 0 {
 		patterns = []string{"*"}
 	}
-	status, err := cells[0].Status(ctx)
+	fleet, inService, err := wholeFleet(ctx, cells)
 	if err != nil {
 		return result, err
 	}
-	chosen, idle := glob.Select(status.Verifiers, func(v api.VerifierStatus) string { return v.Name }, patterns...)
+	chosen, idle := glob.Names(slices.Sorted(maps.Keys(inService)), patterns...)
 	if len(idle) > 0 {
 		return result, fmt.Errorf("no verifier matches %.80q", idle[0])
-	}
-	fleet, err := cells[0].InService(ctx)
-	if err != nil {
-		return result, err
 	}
 	var shapes []*region.Region
 	for _, cell := range cells {
@@ -103,15 +99,39 @@ func planRoll(ctx context.Context, cells []*operator.Client, patterns []string) 
 		}
 	}
 	var names []string
-	for _, v := range chosen {
-		if v.InService {
-			names = append(names, v.Name)
+	for _, name := range chosen {
+		if inService[name] {
+			names = append(names, name)
 		} else {
-			result.Skipped = append(result.Skipped, v.Name)
+			result.Skipped = append(result.Skipped, name)
 		}
 	}
 	result.Plan = roll.NewPlan(fleet, shapes, names)
 	return result, nil
+}
+
+// wholeFleet returns the verifiers that any cell has in service. Of each that is listed, it says whether all that list it do.
+func wholeFleet(ctx context.Context, cells []*operator.Client) (fleet api.InService, inService map[string]bool, err error) {
+	inService = map[string]bool{}
+	for _, cell := range cells {
+		status, err := cell.Status(ctx)
+		if err != nil {
+			return fleet, nil, err
+		}
+		for _, v := range status.Verifiers {
+			elsewhere, listed := inService[v.Name]
+			inService[v.Name] = v.InService && (elsewhere || !listed)
+		}
+		own, err := cell.InService(ctx)
+		if err != nil {
+			return fleet, nil, err
+		}
+		fleet.Speed = max(fleet.Speed, own.Speed)
+		fleet.Verifiers = append(fleet.Verifiers, own.Verifiers...)
+	}
+	slices.SortStableFunc(fleet.Verifiers, func(a, b api.Listing) int { return strings.Compare(a.Verifier, b.Verifier) })
+	fleet.Verifiers = slices.CompactFunc(fleet.Verifiers, func(a, b api.Listing) bool { return a.Verifier == b.Verifier })
+	return fleet, inService, nil
 }
 
 // runningFor returns a function that runs a command for one verifier. No shell reads it.

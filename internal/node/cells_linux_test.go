@@ -17,6 +17,7 @@ import (
 	"regioncheck/evidence"
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
+	"regioncheck/internal/cli/roll"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/node"
@@ -151,6 +152,24 @@ func TestAChangeSucceedsOnlyOnceEveryCellHasSavedIt(t *testing.T) {
 		assert.NoDirExists(t, s.eu.Credentials("sao-1"))
 		assert.NotContains(t, s.exits(0, "verifiers", "retire", "sao-1", "--force"), "Cell eu")
 		assert.NotContains(t, s.exits(0, "verifiers", "revoke", "sao-1"), "Cell eu")
+	})
+}
+
+func TestARollOfSharedVerifiersCostsNoCellACheck(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startCells(t)
+		s.us.must("verifiers", "revoke", "v1")
+		assert.Regexp(t, `(?m)^1 .* v1$`, s.exits(0, "verifiers", "roll", "v1"))
+		walk := s.us.walk(func(name string) error {
+			assert.True(t, s.eu.verifier(name).Draining && s.br.verifier(name).Draining)
+			s.fleet.stop(name)
+			s.runVerifier(s.plan.Nodes[0])
+			return nil
+		})
+		walk.Cells = slices.Concat(walk.Cells, s.eu.walk(nil).Cells, s.br.walk(nil).Cells)
+		missNothing(1, s.all(), func() { require.NoError(t, walk.Roll(t.Context(), roll.Wave{Verifiers: []string{"v1"}})) })
+		assert.Equal(t, []string{"v1"}, walk.Restarted)
+		assert.True(t, s.eu.verifier("v1").InService && s.br.verifier("v1").InService)
 	})
 }
 

@@ -29,7 +29,7 @@ const (
 //
 // However a walk ends, it undrains what it drained. A verifier that did not come back is then down, and alerts say so.
 type Walk struct {
-	// Cells are the clusters that use the verifiers.
+	// Cells are the clusters that use the verifiers. Each is asked only about its own.
 	Cells   []*operator.Client
 	Restart func(ctx context.Context, verifier string) error
 	// Timeout is how long a wave may take to restart and come back.
@@ -41,14 +41,40 @@ type Walk struct {
 	Restarted, Refused []string
 }
 
+// A share is the part of a wave that one cell uses.
+type share struct {
+	Wave
+	cell *operator.Client
+}
+
+func (w *Walk) shares(ctx context.Context, wave Wave) (shares []share, err error) {
+	for _, cell := range w.Cells {
+		status, err := cell.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		own := slices.DeleteFunc(slices.Clone(wave.Verifiers), func(name string) bool {
+			return !slices.ContainsFunc(status.Verifiers, func(v api.VerifierStatus) bool { return v.Name == name })
+		})
+		if len(own) > 0 {
+			shares = append(shares, share{Wave{own, wave.Costly}, cell})
+		}
+	}
+	return shares, nil
+}
+
 // Roll restarts one wave.
 func (w *Walk) Roll(ctx context.Context, wave Wave) error {
-	safe, err := w.isSafe(ctx, wave)
+	shares, err := w.shares(ctx, wave)
+	if err != nil {
+		return err
+	}
+	safe, err := w.isSafe(ctx, shares)
 	switch half := len(wave.Verifiers) / 2; {
 	case err != nil:
 		return err
 	case safe:
-		return w.rollTogether(ctx, wave)
+		return w.rollTogether(ctx, wave, shares)
 	case half == 0:
 		w.Refused = append(w.Refused, wave.Verifiers...)
 		return nil
@@ -60,15 +86,15 @@ func (w *Walk) Roll(ctx context.Context, wave Wave) error {
 	}
 }
 
-func (w *Walk) isSafe(ctx context.Context, wave Wave) (bool, error) {
-	for _, cell := range w.Cells {
-		impact, err := cell.Impact(ctx, wave.Verifiers...)
+func (w *Walk) isSafe(ctx context.Context, shares []share) (bool, error) {
+	for _, s := range shares {
+		impact, err := s.cell.Impact(ctx, s.Verifiers...)
 		if err != nil {
 			return false, err
 		}
 		onlyDrops := len(impact.Reasons) == len(impact.Drops)
-		if accepted := impact.Safe || wave.unavoidable() && onlyDrops; !accepted {
-			w.Tell("Not safe to stop %s: %s.", strings.Join(wave.Verifiers, ", "), strings.Join(impact.Reasons, "; "))
+		if accepted := impact.Safe || s.unavoidable() && onlyDrops; !accepted {
+			w.Tell("Not safe to stop %s: %s.", strings.Join(s.Verifiers, ", "), strings.Join(impact.Reasons, "; "))
 			return false, nil
 		}
 	}
@@ -78,13 +104,13 @@ func (w *Walk) isSafe(ctx context.Context, wave Wave) (bool, error) {
 // unavoidable reports whether no smaller wave would cost a region less of its confirmed share.
 func (w Wave) unavoidable() bool { return w.Costly || len(w.Verifiers) == 1 }
 
-func (w *Walk) rollTogether(ctx context.Context, wave Wave) error {
-	failure := w.drainAndRestart(ctx, wave)
+func (w *Walk) rollTogether(ctx context.Context, wave Wave, shares []share) error {
+	failure := w.drainAndRestart(ctx, wave, shares)
 	undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
 	defer cancel()
-	for _, cell := range w.Cells {
-		if _, err := cell.Undrain(undoing, wave.Verifiers...); err != nil {
-			failure = errors.Join(failure, fmt.Errorf("%s may still be drained: %w", strings.Join(wave.Verifiers, ", "), err))
+	for _, s := range shares {
+		if _, err := s.cell.Undrain(undoing, s.Verifiers...); err != nil {
+			failure = errors.Join(failure, fmt.Errorf("%s may still be drained: %w", strings.Join(s.Verifiers, ", "), err))
 		}
 	}
 	if failure != nil {
@@ -92,8 +118,8 @@ func (w *Walk) rollTogether(ctx context.Context, wave Wave) error {
 	}
 	ctx, cancel = context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
-	for _, cell := range w.Cells {
-		if err := await(ctx, cell, wave, "back in service", func(v api.VerifierStatus) bool { return v.InService }); err != nil {
+	for _, s := range shares {
+		if err := await(ctx, s.cell, s.Wave, "back in service", func(v api.VerifierStatus) bool { return v.InService }); err != nil {
 			return err
 		}
 	}
@@ -101,29 +127,37 @@ func (w *Walk) rollTogether(ctx context.Context, wave Wave) error {
 	return nil
 }
 
-func (w *Walk) drainAndRestart(ctx context.Context, wave Wave) error {
-	for _, cell := range w.Cells {
-		if err := drain(ctx, cell, wave); err != nil {
+func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) error {
+	for _, s := range shares {
+		if err := drain(ctx, s.cell, s.Wave); err != nil {
 			return err
 		}
 	}
 	if err := sleep.For(ctx, api.ChallengeLife); err != nil {
 		return err
 	}
-	before, err := w.Cells[0].Status(ctx)
-	if err != nil {
-		return err
-	}
-	runs := map[string]string{}
-	for _, v := range before.Verifiers {
-		runs[v.Name] = v.Run
+	runs := map[string]bool{} // A verifier has a random one in each cell.
+	for _, s := range shares {
+		before, err := s.cell.Status(ctx)
+		if err != nil {
+			return err
+		}
+		for _, v := range before.Verifiers {
+			runs[v.Name+" "+v.Run] = true
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
 	if err := parallel.Try(len(wave.Verifiers), wave.Verifiers, func(_ int, name *string) error { return w.Restart(ctx, *name) }); err != nil {
 		return err
 	}
-	return await(ctx, w.Cells[0], wave, "seen to start again", func(v api.VerifierStatus) bool { return v.Up && v.Run != runs[v.Name] })
+	restarted := func(v api.VerifierStatus) bool { return v.Up && !runs[v.Name+" "+v.Run] }
+	for _, s := range shares {
+		if err := await(ctx, s.cell, s.Wave, "seen to start again", restarted); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func drain(ctx context.Context, cell *operator.Client, wave Wave) error {
