@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
@@ -39,14 +41,15 @@ type sighting struct {
 	*member
 	seenRun uint64 // its run when the survey began
 	trips   []Trip
-	// whole says that every metro timed it.
+	// whole says that every metro that was asked timed it.
 	whole bool
+	asked int // as in Host
 }
 
 // measure surveys the subjects, then each verifier that conflicts with one of
 // them, and so on. Without that, an honest verifier next to two misplaced ones
 // would look worse than they do.
-func (f *fleet) measure(ctx context.Context, subjects []*member) []sighting {
+func (f *fleet) measure(ctx context.Context, subjects []*member, pace *rate.Limiter) []sighting {
 	var sightings []sighting
 	taken := map[*member]bool{}
 	for _, m := range subjects {
@@ -54,7 +57,7 @@ func (f *fleet) measure(ctx context.Context, subjects []*member) []sighting {
 	}
 	for len(subjects) > 0 {
 		wave := make([]sighting, len(subjects))
-		parallel.AtMost(batchSize, wave, func(i int, s *sighting) { *s = f.sight(ctx, subjects[i]) })
+		parallel.AtMost(batchSize, wave, func(i int, s *sighting) { *s = f.sight(ctx, subjects[i], pace) })
 		sightings, subjects = append(sightings, wave...), nil
 		for _, s := range wave {
 			for _, timer := range f.doubtfulAccusers(s) {
@@ -82,21 +85,35 @@ func (f *fleet) doubtfulAccusers(s sighting) (accusers []*member) {
 	return accusers
 }
 
-// sight has every metro time the subject. Its conflicts are with the peers
-// near where it really is, and that could be anywhere.
-func (f *fleet) sight(ctx context.Context, subject *member) sighting {
+// sight has the metros that a search chooses time the subject.
+func (f *fleet) sight(ctx context.Context, subject *member, pace *rate.Limiter) sighting {
 	s := sighting{member: subject, whole: true}
 	s.seenRun, _ = subject.run()
+	search := search{metros: f.places, measure: func(metros []int) []clue { return f.timeFromEach(ctx, metros, &s, pace) }}
+	search.run(geo.Point(subject.Position).Vec())
+	return s
+}
+
+// timeFromEach adds those metros' trips to a sighting.
+func (f *fleet) timeFromEach(ctx context.Context, metros []int, s *sighting, pace *rate.Limiter) []clue {
+	clues := make([]clue, len(metros))
 	var mu sync.Mutex
 	var g errgroup.Group
 	g.SetLimit(metrosAtOnce)
-	for _, metro := range f.metros {
-		if len(metro) == 1 && metro[0] == subject {
+	for i, n := range metros {
+		metro := f.metros[n]
+		if metro[0].Metro != s.Metro {
+			s.asked++
+		} else if len(metro) == 1 {
 			continue
 		}
 		time.Sleep(stagger)
+		_ = pace.Wait(ctx) // If ctx has ended, so does the exchange.
 		g.Go(func() error {
-			trips := f.timeFrom(ctx, metro, subject)
+			trips := f.timeFrom(ctx, metro, s.member)
+			if len(trips) > 0 {
+				clues[i] = clue{judge.RadiusKm(trips[0].RTT, f.speed, 0), f.impossible(trips[0])}
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			s.trips, s.whole = append(s.trips, trips...), s.whole && len(trips) > 0
@@ -104,7 +121,7 @@ func (f *fleet) sight(ctx context.Context, subject *member) sighting {
 		})
 	}
 	_ = g.Wait() // none fails
-	return s
+	return clues
 }
 
 // timeFrom has a metro's verifiers time the subject, in random order, until

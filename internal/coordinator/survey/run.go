@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/roster"
@@ -14,6 +16,8 @@ import (
 const (
 	// batchSize is how many verifiers a coordinator surveys at a time.
 	batchSize = 16
+	// A coordinator asks at most metroRate metros a second, after a burst, so that a fleet that starts at once is no flood.
+	metroRate, metroBurst = 100, 400
 	// lookEvery is how often an idle coordinator looks for a verifier that is due.
 	lookEvery = 200 * time.Millisecond
 	// updateTimeout gives up a change to the catalog. The work falls due again.
@@ -35,7 +39,7 @@ type Config struct {
 // claiming it in the catalog.
 func Run(ctx context.Context, cfg Config) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	s := &surveyor{Config: cfg}
+	s := &surveyor{Config: cfg, pace: rate.NewLimiter(metroRate, metroBurst)}
 	for ctx.Err() == nil {
 		worked, err := s.round(ctx)
 		if err != nil && ctx.Err() == nil {
@@ -50,6 +54,7 @@ func Run(ctx context.Context, cfg Config) {
 // A surveyor belongs to the goroutine of Run.
 type surveyor struct {
 	Config
+	pace      *rate.Limiter
 	fleet     *fleet
 	revisions [3]uint64 // of what fleet was read from
 }
@@ -77,7 +82,7 @@ func (s *surveyor) round(ctx context.Context) (worked bool, err error) {
 		return false, err
 	}
 	measured := s.fleet
-	sightings := measured.measure(ctx, subjects)
+	sightings := measured.measure(ctx, subjects, s.pace)
 
 	var changed map[string]Finding
 	err = s.update(ctx, func(tx *catalog.Tx) {
