@@ -10,6 +10,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/tally"
 	"regioncheck/internal/protocol/record"
 )
 
@@ -22,6 +23,7 @@ type metrics struct {
 	avoided     *prometheus.CounterVec
 	wait        prometheus.Histogram
 	stages      stages.Timer
+	tally       *tally.Tally
 }
 
 func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *metrics {
@@ -32,6 +34,7 @@ func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *
 	return &metrics{
 		refusals: exportAdmission(factory, admission),
 		stages:   stages.New(registerer),
+		tally:    tally.New(),
 		asks:     counter("asks_total", "Requests for a challenge, by ok or the problem's code.", "tenant", "region", "result"),
 		submissions: counter("submissions_total",
 			"Submissions, repeats included, by ok or the problem's code.", "result"),
@@ -47,10 +50,21 @@ func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *
 	}
 }
 
+// Counts returns the counts of checks, and the histogram of submissions' waits in seconds, for the console.
+func (c *Coordinator) Counts() (checks *tally.Tally, waits prometheus.Metric) {
+	return c.metrics.tally, c.metrics.wait
+}
+
 func (m *metrics) countAsks(tenant, region string, err error, count int) {
-	if result := resultOf(err); result != string(api.CodeNoSecondLook) { // That is the usual answer, and no failure.
-		m.asks.WithLabelValues(tenant, region, result).Add(float64(count))
+	result := resultOf(err)
+	if result == string(api.CodeNoSecondLook) { // That is the usual answer, and no failure.
+		return
 	}
+	if err != nil {
+		m.tally.Add(tally.Key{Tenant: tenant, Region: region, Outcome: tally.Refused, Reason: result}, count)
+	}
+	tenant, region = m.tally.Labels(tenant, region)
+	m.asks.WithLabelValues(tenant, region, result).Add(float64(count))
 }
 
 // countUnreadAsks is for those that were refused before their region was known.
@@ -69,9 +83,14 @@ func (m *metrics) countSubmission(wait time.Duration, err error) {
 
 func (m *metrics) countVerdict(rec *record.Record) {
 	terms := &rec.Challenge
-	m.verdicts.WithLabelValues(
-		terms.Tenant, terms.Region, string(rec.Judgement.Outcome), string(rec.Judgement.Reason), api.JoinWaivers(terms.Policy.Waived()),
-	).Inc()
+	key := tally.Key{Tenant: terms.Tenant, Region: terms.Region, Outcome: string(rec.Judgement.Outcome), Reason: string(rec.Judgement.Reason)}
+	waivers := api.JoinWaivers(terms.Policy.Waived())
+	tenant, region := m.tally.Labels(terms.Tenant, terms.Region)
+	m.verdicts.WithLabelValues(tenant, region, key.Outcome, key.Reason, waivers).Inc()
+	if rec.Judgement.Outcome == api.Confirmed && waivers != "" {
+		key.Outcome = tally.Waived
+	}
+	m.tally.Add(key, 1)
 	for _, w := range rec.Measurements {
 		if w.Discard != "" && w.Discard != api.DiscardNotCalled {
 			m.discards.WithLabelValues(string(w.Discard)).Inc()

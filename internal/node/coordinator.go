@@ -211,7 +211,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 		Reach: p.reach, Metrics: n.metrics, RestsOnOne: checks.RestsOnOne, Unreachable: n.publicProblem,
 	})
 	go admin.KeepReplicas(ctx, admin.Config{Catalog: p.catalog, Registry: p.registry, Replicas: p.ledger, Log: n.Log})
-	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics, Losses: losses})
+	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Counts: checks.Counts, Losses: losses})
 	forwarded, _ := (&worker{node: n}).routes(p)
 	router.Forward(forwarded, s.listener.Addr(), s.secret, p.ledger)
 	return router

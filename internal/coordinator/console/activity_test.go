@@ -1,22 +1,24 @@
 package console
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/tally"
 )
 
 func shared(series) bool { return false }
 
 func TestHistoryIsKeptByTenantAndForgotten(t *testing.T) {
 	var h history
-	ours, theirs := series{Tenant: "a", Outcome: "CONFIRMED"}, series{Tenant: "b", Outcome: "INCONCLUSIVE", Reason: "too_slow"}
-	quick, slow := series{WaitMs: 2}, series{WaitMs: 64}
-	h.note(slotMs, map[series]uint64{ours: 10, quick: 10}, shared)
-	h.note(2*slotMs, map[series]uint64{ours: 15, theirs: 85, quick: 98, slow: 2}, shared)
+	ours, theirs := tally.Key{Tenant: "a", Outcome: "CONFIRMED"}, tally.Key{Tenant: "b", Outcome: "INCONCLUSIVE", Reason: "too_slow"}
+	const quick, slow = 2, 64
+	h.note(slotMs, map[tally.Key]uint64{ours: 10}, map[float64]uint64{quick: 10}, shared)
+	h.note(2*slotMs, map[tally.Key]uint64{ours: 5, theirs: 85}, map[float64]uint64{quick: 98, slow: 2}, shared)
 
 	own := sum(h.of(question{Tenant: "a"}).Rises, 2*slotMs)
 	assert.Equal(t, map[string]uint64{"CONFIRMED": 15}, own.Total.Outcomes)
@@ -29,8 +31,8 @@ func TestHistoryIsKeptByTenantAndForgotten(t *testing.T) {
 	assert.Equal(t, []rise{{series{Outcome: "INCONCLUSIVE", Reason: "too_slow"}, 2 * slotMs, 85, false}}, all.Reasons)
 	assert.Equal(t, []float64{2, 64, 2}, []float64{all.Total.P50Ms, all.Total.P99Ms, all.Slots[keptSlots-2].P99Ms})
 
-	h.note((keptSlots+3)*slotMs, h.totals, shared)
-	assert.Empty(t, h.rises)
+	h.note((keptSlots+3)*slotMs, nil, h.waits, shared)
+	assert.Empty(t, slices.Collect(h.rises))
 }
 
 func TestARemovedCoordinatorIsNamedForAsLongAsItsChecksWouldCount(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/tally"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
@@ -48,7 +49,8 @@ type Config struct {
 	Identity *identity.Identity
 	Ledger   Ledger
 	Catalog  *catalog.Catalog
-	Metrics  prometheus.Gatherer
+	// Counts is coordinator.Coordinator.Counts.
+	Counts func() (checks *tally.Tally, waits prometheus.Metric)
 	// Losses returns the regions of which less can be confirmed than if every verifier were in service.
 	Losses func(context.Context) ([]api.Drop, error)
 }

@@ -7,13 +7,16 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/tally"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -22,10 +25,6 @@ const (
 	keptSlots = 120
 	// Each region's own counts are kept for regionSlots, and the last recentSlots of them are set against the rest.
 	regionSlots, recentSlots = 24, 3
-	// refused stands in place of an outcome for an ask that got no challenge.
-	refused = "refused"
-	// waived stands in place of CONFIRMED for a verdict that went without a protection.
-	waived = "waived"
 )
 
 // A series is one counter of the coordinator's: a tenant's checks with one outcome and reason, or with
@@ -48,14 +47,26 @@ type rise struct {
 	own bool
 }
 
-// history is what this coordinator has done lately. It comes from the metrics that are kept anyway,
-// so a check does nothing for it.
+// A keptSlot has the series that rose in it.
+type keptSlot struct {
+	endMs          int64
+	sums, byRegion []count
+}
+
+// A count is a rise as it is kept, since there may be millions.
+type count struct {
+	series unique.Handle[series]
+	n      uint64
+	own    bool
+}
+
+// history is what this coordinator has done lately.
 type history struct {
 	started time.Time
+	waits   map[float64]uint64 // at the last note
 
-	mu     sync.Mutex
-	totals map[series]uint64
-	rises  []rise // in order of time
+	mu    sync.Mutex
+	slots []keptSlot // in order of time
 	// listed has the end of the last slot in which each coordinator was in the cluster.
 	listed map[string]int64
 }
@@ -69,7 +80,8 @@ func (h *history) keep(ctx context.Context, config Config) {
 			return
 		}
 		snapshot := config.Catalog.Snapshot()
-		h.note(endMs, totalsOf(config.Metrics), func(s series) bool {
+		checks, waits := config.Counts()
+		h.note(endMs, checks.Take(), waitsOf(waits), func(s series) bool {
 			_, own := catalog.Regions.Get(snapshot, catalog.RegionID(s.Tenant, s.Region))
 			return own
 		})
@@ -77,18 +89,48 @@ func (h *history) keep(ctx context.Context, config Config) {
 	}
 }
 
-func (h *history) note(endMs int64, totals map[series]uint64, ownRegion func(series) bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.rises = slices.DeleteFunc(h.rises, func(r rise) bool {
-		return r.EndMs < endMs-keptSlots*slotMs || r.Region != "" && r.EndMs < endMs-regionSlots*slotMs
-	})
-	for s, total := range totals {
-		if total > h.totals[s] {
-			h.rises = append(h.rises, rise{s, endMs, total - h.totals[s], ownRegion(s)})
+// note adds a slot. The counts of checks are those within it, and those of waits are totals.
+func (h *history) note(endMs int64, checks map[tally.Key]uint64, waits map[float64]uint64, ownRegion func(series) bool) {
+	next, sums := keptSlot{endMs: endMs}, map[series]uint64{}
+	for key, n := range checks {
+		s := series{Tenant: key.Tenant, Outcome: key.Outcome, Reason: key.Reason}
+		sums[s] += n
+		if key.Region != "" {
+			s.Region = key.Region
+			next.byRegion = append(next.byRegion, count{unique.Make(s), n, ownRegion(s)})
 		}
 	}
-	h.totals = totals
+	for ms, total := range waits {
+		if total > h.waits[ms] {
+			sums[series{WaitMs: ms}] = total - h.waits[ms]
+		}
+	}
+	for s, n := range sums {
+		next.sums = append(next.sums, count{series: unique.Make(s), n: n})
+	}
+	h.waits = waits
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.slots = append(slices.DeleteFunc(h.slots, func(s keptSlot) bool { return s.endMs < endMs-keptSlots*slotMs }), next)
+	for i := range h.slots {
+		if h.slots[i].endMs < endMs-regionSlots*slotMs {
+			h.slots[i].byRegion = nil
+		}
+	}
+}
+
+// rises yields all that is kept. The caller holds h.mu.
+func (h *history) rises(yield func(rise) bool) {
+	for _, s := range h.slots {
+		for _, counts := range [...][]count{s.sums, s.byRegion} {
+			for _, c := range counts {
+				if !yield(rise{c.series.Value(), s.endMs, c.n, c.own}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (h *history) noteListed(endMs int64, coordinators []*enrol.Node) {
@@ -122,7 +164,7 @@ func (h *history) of(q question) share {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	sums := map[rise]uint64{}
-	for _, r := range h.rises {
+	for r := range h.rises {
 		if r.WaitMs > 0 && q.Waits || r.WaitMs == 0 && (q.Tenant == "" || q.Tenant == r.Tenant) {
 			if r.own && q.Tenant == "" {
 				r.Region = catalog.RegionID(r.Tenant, r.Region)
@@ -138,37 +180,17 @@ func (h *history) of(q question) share {
 	return answer
 }
 
-func totalsOf(metrics prometheus.Gatherer) map[series]uint64 {
-	totals := map[series]uint64{}
-	families, _ := metrics.Gather() // One collector's failure leaves the others' metrics good.
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			labels := map[string]string{}
-			for _, label := range metric.GetLabel() {
-				labels[label.GetName()] = label.GetValue()
-			}
-			add := func(outcome, reason string) {
-				for _, region := range slices.Compact([]string{"", labels["region"]}) {
-					totals[series{Tenant: labels["tenant"], Region: region, Outcome: outcome, Reason: reason}] += uint64(metric.GetCounter().GetValue())
-				}
-			}
-			switch name := family.GetName(); {
-			case name == "regioncheck_verdicts_total" && labels["outcome"] == string(api.Confirmed) && labels["waived"] != "":
-				add(waived, "")
-			case name == "regioncheck_verdicts_total":
-				add(labels["outcome"], labels["reason"])
-			case name == "regioncheck_asks_total" && labels["result"] != "ok":
-				add(refused, labels["result"])
-			case name == "regioncheck_submission_seconds":
-				var quicker uint64
-				for _, bucket := range metric.GetHistogram().GetBucket() {
-					totals[series{WaitMs: math.Round(bucket.GetUpperBound()*1e6) / 1e3}] = bucket.GetCumulativeCount() - quicker
-					quicker = bucket.GetCumulativeCount()
-				}
-				// No submission waits for longer than a challenge lives.
-				totals[series{WaitMs: float64(api.ChallengeLife.Milliseconds())}] = metric.GetHistogram().GetSampleCount() - quicker
-			}
-		}
+// waitsOf returns how many submissions have been in each bucket, by its bound in milliseconds.
+func waitsOf(histogram prometheus.Metric) map[float64]uint64 {
+	var metric dto.Metric
+	_ = histogram.Write(&metric) // A histogram never fails.
+	waits := map[float64]uint64{}
+	var quicker uint64
+	for _, bucket := range metric.GetHistogram().GetBucket() {
+		waits[math.Round(bucket.GetUpperBound()*1e6)/1e3] = bucket.GetCumulativeCount() - quicker
+		quicker = bucket.GetCumulativeCount()
 	}
-	return totals
+	// No submission waits for longer than a challenge lives.
+	waits[float64(api.ChallengeLife.Milliseconds())] = metric.GetHistogram().GetSampleCount() - quicker
+	return waits
 }
