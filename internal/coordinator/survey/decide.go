@@ -33,8 +33,6 @@ type Host struct {
 	Standing catalog.Standing
 	// Early keeps it on probation for now, whoever has timed it.
 	Early bool
-	// Asked is how many other metros were asked to time it. Zero means all.
-	Asked int
 }
 
 // Trip is a round trip that one verifier timed to another's key.
@@ -76,7 +74,7 @@ type conflict struct {
 // the order of its inputs does not matter.
 //
 // A host that is set aside stays so, and its trips are ignored. A host on
-// probation becomes active when most of the metros asked have timed it and it has no
+// probation becomes active when most other metros have timed it and it has no
 // conflict left. A conflict that blames nobody changes no standing.
 func Decide(hosts []Host, trips []Trip, speed float64) map[string]Finding {
 	parties := gather(hosts, trips, speed)
@@ -159,11 +157,11 @@ func (p *party) accusers(credible func(*party) bool) int {
 	return active + len(newcomers)
 }
 
-// timedByMostOf reports whether over half of the other metros that were asked have timed p.
+// timedByMostOf reports whether over half of the fleet's other metros have timed p.
 func (p *party) timedByMostOf(fleet map[string]bool) bool {
 	heard := metrosOf(p.timers)
 	delete(heard, p.Metro)
-	return 2*len(heard) > min(cmp.Or(p.Asked, len(fleet)), len(fleet)-1)
+	return 2*len(heard) > len(fleet)-1
 }
 
 // metrosOf returns the metros of the parties that are not set aside.

@@ -7,7 +7,6 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/standing"
-	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/sig"
 )
 
@@ -16,8 +15,7 @@ import (
 type fleet struct {
 	speed   float64
 	members map[string]*member // by name
-	metros  [][]*member
-	places  []geo.Vec // of the metros
+	metros  map[string][]*member
 }
 
 type member struct {
@@ -31,13 +29,12 @@ type member struct {
 
 // readFleet leaves out verifiers that are set aside, revoked or exempt.
 func readFleet(s *catalog.Snapshot, r *roster.Roster) *fleet {
-	f := &fleet{members: map[string]*member{}}
+	f := &fleet{members: map[string]*member{}, metros: map[string][]*member{}}
 	settings, ok := catalog.Cluster.Get(s, catalog.SettingsID)
 	if !ok {
 		return f
 	}
 	f.speed = settings.Speed
-	metros := map[string][]*member{}
 	for name, v := range catalog.Verifiers.All(s, "") {
 		if state := standing.Listed(s, v.Listing); state == standing.Revoked || state == standing.SetAside || !settings.Surveys(v.PeerUDP) {
 			continue
@@ -52,10 +49,7 @@ func readFleet(s *catalog.Snapshot, r *roster.Roster) *fleet {
 			key: key, checker: sync.OnceValues(func() (*sig.Checker, error) { return sig.NewChecker(key) }),
 			live: r.Member(name),
 		}
-		f.members[name], metros[m.Metro] = m, append(metros[m.Metro], m)
-	}
-	for _, metro := range metros {
-		f.metros, f.places = append(f.metros, metro), append(f.places, geo.Point(metro[0].Position).Vec())
+		f.members[name], f.metros[m.Metro] = m, append(f.metros[m.Metro], m)
 	}
 	return f
 }

@@ -12,7 +12,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
-	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
@@ -41,9 +40,8 @@ type sighting struct {
 	*member
 	seenRun uint64 // its run when the survey began
 	trips   []Trip
-	// whole says that every metro that was asked timed it.
+	// whole says that every metro timed it.
 	whole bool
-	asked int // as in Host
 }
 
 // measure surveys the subjects, then each verifier that conflicts with one of
@@ -85,35 +83,22 @@ func (f *fleet) doubtfulAccusers(s sighting) (accusers []*member) {
 	return accusers
 }
 
-// sight has the metros that a search chooses time the subject.
+// sight has every metro time the subject. Its conflicts are with the peers
+// near where it really is, and that could be anywhere.
 func (f *fleet) sight(ctx context.Context, subject *member, pace *rate.Limiter) sighting {
 	s := sighting{member: subject, whole: true}
 	s.seenRun, _ = subject.run()
-	search := search{metros: f.places, measure: func(metros []int) []clue { return f.timeFromEach(ctx, metros, &s, pace) }}
-	search.run(geo.Point(subject.Position).Vec())
-	return s
-}
-
-// timeFromEach adds those metros' trips to a sighting.
-func (f *fleet) timeFromEach(ctx context.Context, metros []int, s *sighting, pace *rate.Limiter) []clue {
-	clues := make([]clue, len(metros))
 	var mu sync.Mutex
 	var g errgroup.Group
 	g.SetLimit(metrosAtOnce)
-	for i, n := range metros {
-		metro := f.metros[n]
-		if metro[0].Metro != s.Metro {
-			s.asked++
-		} else if len(metro) == 1 {
+	for _, metro := range f.metros {
+		if len(metro) == 1 && metro[0] == subject {
 			continue
 		}
 		time.Sleep(stagger)
 		_ = pace.Wait(ctx) // If ctx has ended, so does the exchange.
 		g.Go(func() error {
-			trips := f.timeFrom(ctx, metro, s.member)
-			if len(trips) > 0 {
-				clues[i] = clue{judge.RadiusKm(trips[0].RTT, f.speed, 0), f.impossible(trips[0])}
-			}
+			trips := f.timeFrom(ctx, metro, subject)
 			mu.Lock()
 			defer mu.Unlock()
 			s.trips, s.whole = append(s.trips, trips...), s.whole && len(trips) > 0
@@ -121,7 +106,7 @@ func (f *fleet) timeFromEach(ctx context.Context, metros []int, s *sighting, pac
 		})
 	}
 	_ = g.Wait() // none fails
-	return clues
+	return s
 }
 
 // timeFrom has a metro's verifiers time the subject, in random order, until

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// batchSize is how many verifiers a coordinator surveys at a time.
+	// batchSize is the most verifiers that a coordinator surveys at a time.
 	batchSize = 16
-	// A coordinator asks at most metroRate metros a second, after a burst, so that a fleet that starts at once is no flood.
+	// A whole survey grows as verifiers times metros. So a coordinator has at most metroRate metros a second time a verifier,
+	// after a burst. journal/fleet-cost.md says why it does not ask fewer.
 	metroRate, metroBurst = 100, 400
 	// lookEvery is how often an idle coordinator looks for a verifier that is due.
 	lookEvery = 200 * time.Millisecond

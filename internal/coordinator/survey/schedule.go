@@ -2,6 +2,7 @@ package survey
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"regioncheck/internal/cluster/catalog"
@@ -40,23 +41,27 @@ type appointment struct {
 	RetryMs int64 `json:"retry_ms,omitzero"`
 }
 
-// due returns up to batchSize verifiers that are up and due, those on
-// probation first, and otherwise in no fixed order.
+// due returns as many verifiers that are up and due as can be surveyed well within a claim. Those on
+// probation come first, then those that have changed, and otherwise there is no fixed order.
 func (f *fleet) due(s *catalog.Snapshot, nowMs int64) []*member {
-	var waiting, active []*member
+	var waiting, changed, active []*member
 	for name, m := range f.members {
 		run, up := m.run()
 		a, booked := appointments.Get(s, name)
+		same := booked && a.Listing == m.listing && a.Run == run
 		switch {
-		case !up || booked && a.Listing == m.listing && a.Run == run && nowMs < a.DueMs:
-		case m.Standing == catalog.Active:
+		case !up || same && nowMs < a.DueMs:
+		case m.Standing != catalog.Active:
+			waiting = append(waiting, m)
+		case same:
 			active = append(active, m)
 		default:
-			waiting = append(waiting, m)
+			changed = append(changed, m)
 		}
 	}
-	waiting = append(waiting, active...)
-	return waiting[:min(len(waiting), batchSize)]
+	waiting = slices.Concat(waiting, changed, active)
+	inTime := 1 + metroRate*int(claimLife/time.Second)/3/max(1, len(f.metros))
+	return waiting[:min(len(waiting), batchSize, inTime)]
 }
 
 // claim keeps other coordinators off the verifiers that it returns.

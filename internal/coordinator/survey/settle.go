@@ -48,15 +48,13 @@ func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[st
 		trips = append(trips, d.trip())
 	}
 	sighted, early := map[string]bool{}, map[string]bool{}
-	asked := map[string]int{}
 	for _, s := range sightings {
-		asked[s.Verifier] = s.asked
 		trips = append(trips, s.trips...)
 		sighted[s.Verifier], early[s.Verifier] = true, s.early(tx.Snapshot())
 	}
 	hosts := make([]Host, 0, len(f.members))
 	for name, m := range f.members {
-		hosts = append(hosts, Host{Listing: m.Listing, Standing: m.Standing, Early: early[name], Asked: asked[name]})
+		hosts = append(hosts, Host{Listing: m.Listing, Standing: m.Standing, Early: early[name]})
 	}
 	findings := Decide(hosts, trips, f.speed)
 
