@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
-	"regioncheck/internal/ledger/rpc"
 )
 
 var errLeaderless = &exitError{code: exitNo, message: "no leader confirmed the backup's last run, so it may lack verdicts that were returned before then. " +
@@ -29,6 +27,7 @@ func (a *app) backupCommand() *cobra.Command {
 		Short: "Bring a backup of the ledger up to date",
 		Long: `Bring a backup of the ledger up to date, while it runs. Only what is new is copied, and a run that
 was stopped is taken up again. With the recovery key, it is all that 'regioncheck recover' needs.
+Replicas that have an --archive keep a backup there by themselves, and need no such command.
 
 If no leader is in reach, it copies what it can and exits with 3, since the other replicas may have gone on.
 If their disks are lost, say so with --survivor.`,
@@ -74,40 +73,7 @@ If their disks are lost, say so with --survivor.`,
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
 	command.Flags().BoolVar(&survivors, "survivor", false, "succeed with no leader, because the replicas that answer are all that is left")
 	command.Flags().BoolVar(&shutOut, "shut-out", false, "copy from replicas that are shut out, if no other answers with data")
-	command.AddCommand(a.backupAuditCommand(), a.backupListsCommand(), a.backupCheckCommand())
-	return command
-}
-
-func (a *app) backupCheckCommand() *cobra.Command {
-	var address string
-	command := &cobra.Command{
-		Use:   "check FOLDER",
-		Short: "Read a whole backup against its checksums",
-		Long: "Read a whole backup against its checksums. With --archive it also reads every archived pack that a restore needs.\n" +
-			"It exits with 3 if no leader confirmed the backup's last run.",
-		Example: "  regioncheck backup check /mnt/backup/ledger",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			store, err := archive.New(address)
-			if err != nil {
-				return err
-			}
-			report := progress(cmd)
-			checked, err := backup.Check(cmd.Context(), vfs.Default, args[0], store, func(done, total uint64) {
-				report("checked %d of %d entries", done, total)
-			})
-			switch {
-			case err != nil:
-				return err
-			case checked.Source == backup.FromUnknown:
-				return cmp.Or[error](a.say(cmd, checked, "Its %d entries are undamaged.", checked.Entries), errLeaderless)
-			case checked.Unread > 0:
-				return a.say(cmd, checked, "The folder is good, but a restore also needs %d packs in the archive. Add --archive to check those.", checked.Unread)
-			}
-			return a.say(cmd, checked, "All %d entries are good.", checked.Entries)
-		},
-	}
-	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
+	command.AddCommand(a.backupAuditCommand(), a.backupListsCommand(), a.backupCheckCommand(), a.backupFetchCommand())
 	return command
 }
 
@@ -130,8 +96,8 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data --erasures l2.json --erasures l3.json",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error {
-		if _, err := replicaStatus(cmd, replicas); err == nil || errors.As(err, new(rpc.OtherVersionError)) {
-			return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
+		if err := requireStopped(cmd, replicas); err != nil {
+			return err
 		}
 		release, err := backup.Hold(vfs.Default, args[0])
 		if err != nil {

@@ -37,6 +37,8 @@ type lossFlags struct {
 	// open and authorityFile are only recover's, which may have no credentials to verify the archive's list with.
 	open          func(*keyring.Encrypted) (*keyring.Keys, error)
 	authorityFile string
+	// keyrings are those that fetch has found in the archive.
+	keyrings []*keyring.Encrypted
 	// unverified describes what check has found wrong with that list.
 	unverified []string
 	// onlyBackups says that check found no replica's list later than the backup.
@@ -52,6 +54,10 @@ func (f *lossFlags) add(command *cobra.Command) {
 	command.Flags().StringVar(&f.archiveAddress, "archive", "", "`URL` of the replicas' archive, if they have one, which has a list too")
 	command.Flags().BoolVar(&f.erasuresOnly, "erasures-only", false, "apply only the lists' erasures, to undo an intruder's changes; revocations and holds are then lost too")
 	command.Flags().BoolVar(&f.accept, "accept-loss", false, "go on without some replicas' lists of erasures, and set unconfirmed verdicts aside")
+}
+
+func (f *lossFlags) addAuthority(command *cobra.Command) {
+	command.Flags().StringVar(&f.authorityFile, "archive-ca", "", "`FILE`: the lost cluster's last ca.pem, to verify what is in the archive; default: the backup's authority")
 }
 
 // check returns all the erasures that it can find, unless a restore would lose something that the operator
@@ -89,7 +95,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 	}
 	var lines []string
 	f.onlyBackups = self == "" && losses.OwnWillDo // A restore keeps the nodes, so it can have their lists.
-	if len(losses.Unheard) > 0 && !f.onlyBackups {
+	if losses.Shipped {
+		lines = append(lines, "Verdicts that were returned after the end of the archive's backup would be lost.")
+	}
+	// Each erasure and revocation that was answered is in the list of an archive that has such a backup.
+	if listed := losses.Shipped && f.archive != nil; len(losses.Unheard) > 0 && !f.onlyBackups && !listed {
 		lines = append(lines, fmt.Sprintf("Erasures and revocations could be undone without the lists of %s: give each one's %s, from its credentials folder, as --erasures.",
 			strings.Join(losses.Unheard, ", "), store.NoteFile))
 	}

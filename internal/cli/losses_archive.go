@@ -92,6 +92,7 @@ func (f *lossFlags) signers(known *knownApart, folder string) (signers identity.
 		}
 	}
 	if f.authorityFile == "" {
+		known.keyrings = append(known.keyrings, f.keyrings...)
 		signers.Authorities, err = known.authorities(f.open)
 		return signers, err
 	}

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,68 +13,61 @@ import (
 
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
 
+// recovering is one run of the command recover.
+type recovering struct {
+	install.Recovery
+	keyFile, coordinator, planFile string
+	losses                         lossFlags
+}
+
 func (a *app) recoverCommand() *cobra.Command {
-	var recovery install.Recovery
-	var keyFile, coordinator, planFile string
-	var losses lossFlags
+	var r recovering
 	command := &cobra.Command{
 		Use:   "recover BACKUP DIR --recovery-key FILE --data FOLDER",
 		Short: "Make a whole cluster again from a backup and the recovery key",
 		Long: `Make a whole cluster again from a backup and the recovery key, however old they are. No node needs
-to have survived. DIR, which must be new or empty, gets what init would write: ca.pem, a new admin
-key, and new credentials for every node. --data gets the first replica's data, and the others copy it.
+to have survived. BACKUP is a folder, or the URL of the replicas' archive, whose backup is decrypted in TMPDIR.
+DIR, which must be new or empty, gets what init would write: ca.pem, a new admin key, and new
+credentials for the nodes. --data gets the first replica's data, and the others copy it.
 
 The nodes are those of the backup. For new addresses give a plan, as for init: its replicas and
 coordinators replace the backup's, and its verifiers are added or replace their namesakes.
 
-The authority is new, so clients need the new ca.pem. Tenants, their API keys, regions, servers and
-signing keys are the backup's. What was saved after the backup is lost, but later erasures and changes
-are applied again from --erasures and --archive: give every list that you still have, coordinators' too.
-If the recovery key was replaced meanwhile, give the new one. With only some replicas' lists, or if the backup
-has verdicts that are not known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
-		Example: "  regioncheck recover /mnt/backup/ledger cluster --recovery-key recovery.key --data /var/lib/regioncheck-data --plan plan.json",
+If nothing was stolen, stop every replica and coordinator and add --keep-authority. Only those get new
+credentials, and their old ones are revoked. Verifiers, agents and clients go on as they are, and the new ledger
+takes the archive over. Without it the authority is new, as a theft or a rehearsal needs: every verifier
+gets new credentials, and clients need the new ca.pem.
+
+Tenants, their API keys, regions, servers and signing keys are the backup's. What was saved after the backup
+is lost, but later erasures and changes are applied again from --erasures and the archive: give every list
+that you still have, coordinators' too. If the recovery key was replaced meanwhile, give the new one.
+From a URL, with only some replicas' lists, or if the backup has verdicts that are not known to be committed,
+it needs --accept-loss, and otherwise exits with 3.`,
+		Example: "  regioncheck recover https://s3.example.com/verdicts cluster --recovery-key recovery.key --data /var/lib/regioncheck-data --keep-authority --accept-loss",
 		Args:    cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			release, err := backup.Hold(vfs.Default, args[0])
-			if err != nil {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := r.readFlags(a, cmd); err != nil {
 				return err
 			}
-			defer release()
-			if recovery.NewRecoveryKey = coordinator != ""; recovery.NewRecoveryKey {
-				recovery.Open, err = coordinatorsOpener(coordinator)
-			} else {
-				var secret keyring.RecoverySecret
-				secret, err = readRecoveryKey(cmd, keyFile)
-				recovery.Open = secret.Open
+			from := r.fromFolder
+			if isArchiveAddress(args[0]) {
+				from = r.fromArchive
 			}
-			if err == nil && planFile != "" {
-				recovery.Plan = new(install.Plan)
-				*recovery.Plan, err = a.readOwnPlan(cmd, planFile)
-			}
-			if err == nil {
-				losses.open = recovery.Open
-				recovery.Removals, err = losses.check(cmd, args[0], "", coordinator)
-			}
-			if err != nil {
-				return err
-			}
-			recovery.Backup, recovery.Archive, recovery.Progress = args[0], losses.archive, restoreProgress(cmd)
-			made, err := install.Recover(cmd.Context(), args[1], recovery)
-			if err == nil {
-				err = giveToOwner(recovery.Data)
-			}
+			made, err := from(cmd, args[0], args[1])
 			if err != nil {
 				return err
 			}
 			return a.print(cmd, made, func(w io.Writer) {
 				fmt.Fprintf(w, "Restored %d verdicts, as of %s. Start %s on %s, and any other replica on an empty folder.%s\n",
-					made.Verdicts, made.AsOf.Format(time.RFC3339), made.Replica, recovery.Data, restoredNotes(made.Restored))
-				if losses.onlyBackups {
+					made.Verdicts, made.AsOf.Format(time.RFC3339), made.Replica, r.Data, restoredNotes(made.Restored))
+				if r.losses.onlyBackups {
 					fmt.Fprintln(w, "No replica's list was given. Before you let clients in, repeat every erasure, revocation and hold since that time.")
 				}
 				writeInstallation(w, made.Installation)
@@ -79,17 +75,92 @@ has verdicts that are not known to be committed, it needs --accept-loss, and oth
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&keyFile, "recovery-key", "", "file of the recovery key, or - for standard input")
-	flags.StringVar(&coordinator, "credentials", "", "with no recovery key: the credentials folder, expired or not, of a coordinator that is in the backup")
-	flags.StringVar(&planFile, "plan", "", "JSON file that describes the new nodes; default: the backup's")
-	flags.StringVar(&recovery.Data, "data", "", "the first replica's data folder, which must be empty")
-	flags.StringVar(&losses.authorityFile, "archive-ca", "", "`FILE`: the lost cluster's last ca.pem, to verify the archive's list; default: the backup's authority")
-	losses.add(command)
+	flags.StringVar(&r.keyFile, "recovery-key", "", "file of the recovery key, or - for standard input")
+	flags.StringVar(&r.coordinator, "credentials", "", "with no recovery key: the credentials folder, expired or not, of a coordinator that is in the backup")
+	flags.StringVar(&r.planFile, "plan", "", "JSON file that describes the new nodes; default: the backup's")
+	flags.StringVar(&r.Data, "data", "", "the first replica's data folder, which must be empty")
+	flags.BoolVar(&r.KeepAuthority, "keep-authority", false, "leave verifiers, agents and clients as they are; never after a theft, or in a rehearsal")
+	r.losses.addAuthority(command)
+	r.losses.add(command)
 	needFlags(command, "data")
 	command.MarkFlagsOneRequired("recovery-key", "credentials")
 	command.MarkFlagsMutuallyExclusive("recovery-key", "credentials")
 	command.MarkFlagsMutuallyExclusive("archive-ca", "credentials")
 	return command
+}
+
+func (r *recovering) readFlags(a *app, cmd *cobra.Command) (err error) {
+	r.NewRecoveryKey = r.coordinator != ""
+	if r.NewRecoveryKey {
+		r.Open, err = coordinatorsOpener(r.coordinator)
+	} else {
+		var secret keyring.RecoverySecret
+		secret, err = readRecoveryKey(cmd, r.keyFile)
+		r.Open = secret.Open
+	}
+	if err == nil && r.planFile != "" {
+		r.Plan = new(install.Plan)
+		*r.Plan, err = a.readOwnPlan(cmd, r.planFile)
+	}
+	r.losses.open = r.Open
+	r.Progress = restoreProgress(cmd)
+	r.RequireStopped = func(replicas *ledger.Client) error { return requireStopped(cmd, replicas) }
+	return err
+}
+
+func requireStopped(cmd *cobra.Command, replicas *ledger.Client) error {
+	if _, err := replicaStatus(cmd, replicas); err == nil || errors.As(err, new(rpc.OtherVersionError)) {
+		return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
+	}
+	return nil
+}
+
+func (r *recovering) fromArchive(cmd *cobra.Command, address, dir string) (made *install.Recovered, err error) {
+	if r.NewRecoveryKey {
+		return nil, usageErrorf("a recovery from the archive needs --recovery-key")
+	} else if given := r.losses.archiveAddress; given != "" && given != address {
+		return nil, usageErrorf("--archive must be the backup's URL, or be left out")
+	} else if err := credentials.Vacant(dir); err != nil {
+		return nil, err
+	}
+	r.losses.archiveAddress = address
+	defer cmd.SetContext(cmd.Context())
+	err = inScratch(cmd.Context(), func(ctx context.Context, scratch string) error {
+		cmd.SetContext(ctx)
+		folder := filepath.Join(scratch, "fetched")
+		fetched, err := r.losses.fetch(cmd, folder)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), describeFetched(fetched))
+		made, err = r.fromFolder(cmd, folder, dir)
+		return err
+	})
+	return made, err
+}
+
+func (r *recovering) fromFolder(cmd *cobra.Command, folder, dir string) (*install.Recovered, error) {
+	release, err := backup.Hold(vfs.Default, folder)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if r.Removals, err = r.losses.check(cmd, folder, "", r.coordinator); err != nil {
+		return nil, err
+	}
+	r.Backup, r.Archive = folder, r.losses.archive
+	made, err := install.Recover(cmd.Context(), dir, r.Recovery)
+	if err != nil {
+		return nil, err
+	}
+	if r.KeepAuthority && r.Archive != nil {
+		ctx, cancel := context.WithTimeout(cmd.Context(), takeArchivePatience)
+		defer cancel()
+		if err := backup.Claim(ctx, r.Archive, r.Removals.Founding, made.History, 0); err != nil { // The cluster is sound all the same.
+			fmt.Fprintf(cmd.ErrOrStderr(), "Once the replicas run, use 'regioncheck replica take-archive'. It could not be done now: %v\n", err)
+		}
+	}
+	return made, giveToOwner(r.Data)
 }
 
 func coordinatorsOpener(dir string) (func(*keyring.Encrypted) (*keyring.Keys, error), error) {

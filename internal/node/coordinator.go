@@ -104,6 +104,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, client.Attend)()
 	defer background(ctx, p.catalog.Follow)()
 	defer background(ctx, keepList)()
+	defer background(ctx, p.registry.KeepBackupKey)()
 	defer background(ctx, func(ctx context.Context) {
 		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, p.catalog.RedoBorders, func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
 	})()

@@ -33,6 +33,11 @@ type Recovery struct {
 	// Plan's replicas and coordinators replace the backup's. Its verifiers are added, or replace
 	// their namesakes. Without one, the nodes are the backup's.
 	Plan *Plan
+	// KeepAuthority leaves the backup's verifiers as they are, so that none of them, and no agent or client, is touched. It is off by
+	// default because only the operator knows that nothing was stolen, and that this is no rehearsal: see journal/continuous-backup.md.
+	KeepAuthority bool
+	// RequireStopped goes with KeepAuthority, and fails if one of the old replicas answers.
+	RequireStopped func(*ledger.Client) error
 	// Data is the first replica's data folder.
 	Data     string
 	Progress backup.Progress
@@ -51,8 +56,8 @@ type Recovered struct {
 }
 
 // Recover makes a cluster from a backup: credentials for every node in dir, as Init does, and the first
-// replica's data. The authority and the sealing key are new, so no node or challenge of the old cluster
-// is accepted, whatever was rotated, stolen or left running since the backup.
+// replica's data. The sealing key is new, so no challenge of the old cluster is accepted. Under a new authority
+// no node is either, whatever was rotated, stolen or left running since the backup.
 func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 	if err := cmp.Or(credentials.Vacant(dir), r.check(ctx)); err != nil {
 		return nil, err
@@ -105,18 +110,54 @@ func (r *Recovery) check(ctx context.Context) error {
 	return refusal
 }
 
-// nodes returns the new cluster's nodes.
+// nodes returns those that get new credentials.
 func (r *Recovery) nodes(s *catalog.Snapshot) (specs []api.NodeSpec) {
 	if r.Plan != nil {
 		specs = slices.Clone(r.Plan.Nodes)
 	}
 	for name, old := range enrol.Nodes.All(s, "") {
-		planned := slices.ContainsFunc(specs, func(spec api.NodeSpec) bool { return spec.Name == name })
-		if r.Plan == nil || !planned && old.Role() == identity.Verifier {
+		namesake := func(spec api.NodeSpec) bool { return spec.Name == name }
+		switch verifier := old.Role() == identity.Verifier; {
+		case verifier && r.KeepAuthority:
+			specs = slices.DeleteFunc(specs, namesake)
+		case r.Plan == nil || verifier && !slices.ContainsFunc(specs, namesake):
 			specs = append(specs, old.Spec)
 		}
 	}
 	return specs
+}
+
+func (r *Recovery) renew(keys *keyring.Keys) error {
+	if r.KeepAuthority {
+		return keys.Renew(api.KeySealing)
+	}
+	return cmp.Or(keys.Renew(api.KeyAuthority), keys.Renew(api.KeySealing))
+}
+
+// checkSuccession makes sure that the old verifiers will find the new nodes, and no other ledger.
+func (r *Recovery) checkSuccession(before *catalog.Snapshot, keys *keyring.Keys, successors members) error {
+	known := func(old *enrol.Node) bool {
+		return slices.Contains(successors[0].state.Cluster.Coordinators, old.Spec.Address)
+	}
+	if !slices.ContainsFunc(enrol.WithRole(before, identity.Coordinator), known) {
+		return errors.New("the verifiers would find no coordinator: give one of them an old coordinator's address")
+	}
+	trusted, err := keys.Trusted()
+	if err != nil {
+		return err
+	}
+	replica := successors[slices.IndexFunc(successors, func(m *member) bool { return m.node.Role() == identity.Ledger })]
+	id, err := identity.New(replica.cert, replica.key, trusted)
+	if err != nil {
+		return err
+	}
+	var addrs []string
+	for _, old := range enrol.WithRole(before, identity.Ledger) {
+		addrs = append(addrs, old.Spec.Address)
+	}
+	client := ledger.NewClient(id, addrs)
+	defer client.Close()
+	return r.RequireStopped(client)
 }
 
 // rebuild gives the catalog new nodes and keys, writes their files, and returns the nodes.
@@ -141,7 +182,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 		return nil, fmt.Errorf("the backup's speed is %v km/ms, and a plan cannot change it", settings.Speed)
 	}
 	specs := slices.DeleteFunc(slices.Clone(r.nodes(before)), func(spec api.NodeSpec) bool { return spec.Spare }) // They are added afterwards.
-	if err := cmp.Or(checkNodes(specs), keys.Renew(api.KeyAuthority), keys.Renew(api.KeySealing)); err != nil {
+	if err := cmp.Or(checkNodes(specs), r.renew(keys)); err != nil {
 		return nil, err
 	}
 	for name := range keys.Readers { // The old coordinators know the staged signing key too.
@@ -156,13 +197,22 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 	if err != nil {
 		return nil, err
 	}
+	if r.KeepAuthority {
+		if err := r.checkSuccession(before, keys, members); err != nil {
+			return nil, fmt.Errorf("%w. Then empty %s, and recover again", err, r.Data)
+		}
+	}
 	encrypted, err := keys.Encrypt()
 	if err != nil {
 		return nil, err
 	}
 	err = c.Update(ctx, func(tx *catalog.Tx) error {
-		tx.Describe("recovered the cluster under a new authority")
-		enrol.Rebuild(tx, encrypted, members.nodes())
+		if r.KeepAuthority {
+			tx.Describe("recovered the cluster with new replicas and coordinators")
+		} else {
+			tx.Describe("recovered the cluster under a new authority")
+		}
+		enrol.Rebuild(tx, encrypted, members.nodes(), r.KeepAuthority)
 		catalog.APIKeys.Put(tx, catalog.HashSecret(in.AdminKey), catalog.AdminKey("made by a recovery"))
 		return nil
 	})

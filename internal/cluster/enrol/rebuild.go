@@ -16,12 +16,18 @@ func StoredKeyring(put ledger.KV) (*keyring.Encrypted, bool) {
 	return encrypted, ok && err == nil
 }
 
-// Rebuild replaces the keyring and every node, for a cluster that is made again from a backup under
-// a new authority. Old listings stay, since verdicts name them.
-func Rebuild(tx *catalog.Tx, keys *keyring.Encrypted, nodes []Node) {
+// Rebuild replaces the keyring and the nodes, for a cluster that is made again from a backup. Old listings stay, since verdicts
+// name them. A new authority ends every old node. Under the same one the verifiers stay, and the others are revoked.
+func Rebuild(tx *catalog.Tx, keys *keyring.Encrypted, nodes []Node, sameAuthority bool) {
 	before := tx.Snapshot()
 	keyrings.Put(tx, keyringID, *keys)
 	for name, old := range Nodes.All(before, "") {
+		if sameAuthority && old.Role() == identity.Verifier {
+			continue
+		} else if sameAuthority {
+			ended, _ := Read(tx, name)
+			revoke(tx, &ended, every)
+		}
 		successor := slices.IndexFunc(nodes, func(n Node) bool { return n.Spec.Name == name })
 		if successor < 0 {
 			Nodes.Delete(tx, name)

@@ -14,9 +14,9 @@ import (
 )
 
 // keyrings holds one entry, with the id keyringID.
-var keyrings = catalog.NewKind[keyring.Encrypted]("keyring")
+var keyrings = catalog.NewKind[keyring.Encrypted](keyringKind)
 
-const keyringID = "shared"
+const keyringKind, keyringID = "keyring", "shared"
 
 // Registry is one coordinator's access to the record of nodes and to the keyring.
 type Registry struct {

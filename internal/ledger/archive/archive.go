@@ -92,11 +92,17 @@ func encryption(query string) (encrypt.ServerSide, error) {
 // String returns the archive's address.
 func (b *bucket) String() string { return b.client.EndpointURL().JoinPath(b.name, b.prefix).String() }
 
-// key gives each pack's slices, and each segment's shards, a folder of their own. To list the versions of one
+// backupPrefix starts the names of the continuous backup's objects, of which tens of thousands come and go in a day.
+const backupPrefix = "backup-"
+
+// key gives each pack's slices, each segment's shards and the backup a folder of their own. To list the versions of one
 // object, SeaweedFS reads all of its folder. A prefix of such names must therefore reach the second hyphen.
 func (b *bucket) key(name string) string {
 	if words := strings.SplitN(name, "-", 3); len(words) == 3 && (words[0] == "slice" || words[0] == "shard") {
 		return path.Join(b.prefix, words[0]+"s", words[1], name)
+	}
+	if strings.HasPrefix(name, backupPrefix) {
+		return path.Join(b.prefix, "backup", name)
 	}
 	return path.Join(b.prefix, name)
 }
@@ -104,6 +110,12 @@ func (b *bucket) key(name string) string {
 func (b *bucket) current(name string) version { return version{bucket: b, key: b.key(name)} }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
+	if strings.HasPrefix(name, backupPrefix) && b.versioned.Load() {
+		// Deleting by version leaves no delete marker, which every later listing of versions would have to pass.
+		if info, err := b.current(name).stat(ctx); err == nil && (version{b, b.key(name), info.VersionID}).Delete(ctx) == nil {
+			return nil
+		}
+	}
 	return b.current(name).Delete(ctx)
 }
 

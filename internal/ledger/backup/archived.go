@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"slices"
+	"sync"
 
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
@@ -17,7 +21,7 @@ func leftToArchive(snap *store.Snapshot, held pack.Folder, removals *pack.Remova
 	return slices.DeleteFunc(slices.Clone(snap.Packs[:snap.Archived]), func(info pack.Info) bool { return removals.Expired(info.Spans...) || held.Has(&info) })
 }
 
-// findArchived makes sure that the archive still has what the backup leaves to it. Replicas that have had different
+// findArchived looks in the archive for a sample of what the backup leaves to it. Replicas that have had different
 // windows cut different packs, and those of a replica that was emptied since may have been deleted as strays.
 func (t *taker) findArchived(ctx context.Context) error {
 	missing, err := t.missingPacks(ctx)
@@ -30,7 +34,7 @@ func (t *taker) findArchived(ctx context.Context) error {
 			missing, err = t.missingPacks(ctx)
 		}
 		if len(missing) > 0 {
-			return errors.Join(err, fmt.Errorf("%w a whole ledger from %s: the archive lacks %d of the backup's packs, such as %s. "+
+			return errors.Join(err, fmt.Errorf("%w a whole ledger from %s: the archive lacks at least %d of the backup's packs, such as %s. "+
 				"Unless the replicas report them lost too, begin a new backup in an empty folder", errNotFetched, t.From, len(missing), missing[0].Name()))
 		}
 		return err
@@ -48,9 +52,30 @@ func (t *taker) missingPacks(ctx context.Context) ([]pack.Info, error) {
 	} else if t.archive == nil {
 		return nil, errNoArchive
 	}
-	listed, err := pack.ListArchive(ctx, t.archive)
-	if err != nil {
-		return nil, err
+	var mu sync.Mutex
+	var missing []pack.Info
+	err = parallel.Try(packsAtOnce, sample(needed), func(_ int, info *pack.Info) error {
+		if _, _, err := t.archive.Open(ctx, info.Name()); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		missing = append(missing, *info)
+		return nil
+	})
+	return missing, err
+}
+
+// sampled keeps a run's requests from growing with history. Check reads every pack.
+const sampled = 128
+
+// sample returns the newest packs, and as many that are spread evenly over the rest from a random start. So
+// it has one of any long run, such as a lifecycle rule or a deletion of strays takes.
+func sample(packs []pack.Info) (some []pack.Info) {
+	older := max(len(packs)-sampled, 0)
+	step := max((older+sampled-1)/sampled, 1)
+	for i := rand.IntN(step); i < older; i += step {
+		some = append(some, packs[i])
 	}
-	return pack.Unnamed(needed, listed), nil
+	return append(some, packs[older:]...)
 }

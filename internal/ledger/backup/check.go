@@ -7,14 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
-
-// packsAtOnce is how many archived packs a check reads. Each waits for one request at a time.
-const packsAtOnce = 32
 
 // Checked describes a backup that is good.
 type Checked struct {
@@ -26,28 +22,47 @@ type Checked struct {
 }
 
 // Check reads a whole backup against its checksums, and the packs that it needs of the archive, unless that is nil.
-func Check(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (checked Checked, err error) {
+func Check(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Checked, error) {
+	return CheckShare(ctx, fs, dir, archive, Share{}, progress, progress)
+}
+
+// CheckShare is Check for only some of the packs.
+func CheckShare(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, share Share, ofEntries, ofPacks Progress) (checked Checked, err error) {
 	err = readUnheld(fs, dir, func() error {
 		m, snap, err := readBackup(fs, dir)
-		if err == nil {
-			checked, err = m.check(ctx, fs, dir, snap, archive, progress)
+		if err != nil {
+			return err
 		}
-		return err
+		var held, archived []pack.Info
+		if err := eachPack(fs, dir, snap, func(info *pack.Info) error {
+			held = append(held, *info)
+			return packsIn(fs, dir).Use(ctx, info, func(*pack.Reader) error { return nil }) // A restore takes no other copy.
+		}); err != nil {
+			return err
+		}
+		if checked, archived, err = m.checkLog(ctx, fs, dir, snap, ofEntries); err != nil {
+			return err
+		}
+		if archive == nil {
+			checked.Unread = len(archived)
+			archived = nil
+		}
+		folder := packsIn(fs, dir)
+		folder.Archive = archive
+		return share.check(ctx, folder, share.of(append(held, archived...)), ofPacks)
 	})
 	return checked, err
 }
 
-func (m *manifest) check(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, archive pack.Archive, progress Progress) (Checked, error) {
+// checkLog also returns the packs that a restore needs of the archive.
+func (m *manifest) checkLog(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, progress Progress) (Checked, []pack.Info, error) {
+	checked := Checked{Entries: snap.Index, Source: m.Source}
 	if _, err := ListsIn(fs, dir); err != nil {
-		return Checked{}, err
-	}
-	folder, checked := packsIn(fs, dir), Checked{Entries: snap.Index, Source: m.Source}
-	if err := eachPack(fs, dir, snap, func(info *pack.Info) error { return folder.Check(ctx, info) }); err != nil {
-		return checked, err
+		return checked, nil, err
 	}
 	removals, err := snap.Removals()
 	if err != nil {
-		return checked, err
+		return checked, nil, err
 	}
 	unconfirmed, err := m.walk(ctx, fs, dir, snap, progress, func(e *raftpb.Entry) error {
 		checked.Entries++
@@ -56,19 +71,7 @@ func (m *manifest) check(ctx context.Context, fs vfs.FS, dir string, snap *store
 		return err
 	})
 	checked.Entries += uint64(len(unconfirmed))
-	needed := leftToArchive(snap, folder, pack.NewRemovals(removals))
-	if folder.Archive = archive; archive == nil {
-		checked.Unread = len(needed)
-		return checked, err
-	}
-	if err != nil {
-		return checked, err
-	}
-	err = parallel.Try(packsAtOnce, needed, func(_ int, info *pack.Info) error { return folder.Check(ctx, info) })
-	if pack.Lost(err) {
-		err = fmt.Errorf("the backup cannot be restored whole, unless the pack has expired since it was taken: %w", err)
-	}
-	return checked, err
+	return checked, leftToArchive(snap, packsIn(fs, dir), pack.NewRemovals(removals)), err
 }
 
 // walk visits every committed entry after the snapshot, and returns the unconfirmed ones that follow. It fails

@@ -26,6 +26,8 @@ const (
 	FromSurvivors Source = "survivors"
 	// FromUnknown are replicas with no leader in reach. Others may have gone on without them.
 	FromUnknown Source = "unknown"
+	// FromArchive is the backup that the replicas keep in their archive, which is always a little behind.
+	FromArchive Source = "archive"
 )
 
 // takeLists adds to the backup's NoteFile. A replica whose list cannot be had is left out, so that a recovery asks for it.

@@ -19,6 +19,8 @@ type Losses struct {
 	Unheard []string
 	// OwnWillDo says that no replica's list is given, and that the backup has all that each had when it was taken.
 	OwnWillDo bool
+	// Shipped says that the backup is the archive's, and so lacks the ledger's last moments.
+	Shipped bool
 	// Unchecked are removals that the backup lacks, and that would not be applied because they have no checksum.
 	Unchecked []entry.Removal
 }
@@ -61,6 +63,7 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note, join
 	copied, err := ListsIn(fs, dir)
 	uncopied := func(name string) bool { return copied == nil || !slices.Contains(copied.Replicas, name) }
 	losses.OwnWillDo = len(losses.Unheard) == len(replicas) && (m.Source == FromLeader || m.Source == FromSurvivors && !slices.ContainsFunc(replicas, uncopied))
+	losses.Shipped = m.Source == FromArchive
 	losses.Unconfirmed = countSaves(unconfirmed)
 	return losses, err
 }

@@ -35,6 +35,8 @@ type Restored struct {
 	Unchecked int `json:"unchecked"`
 	// SetAside counts the verdicts that were not known to be committed.
 	SetAside int `json:"set_aside"`
+	// History is the one that the restore begins.
+	History entry.History `json:"history"`
 }
 
 // A Target is the replica that a restore makes.
@@ -144,6 +146,7 @@ func (r *restorer) finish(ctx context.Context, to Target, unconfirmed []*raftpb.
 		latest = position(unconfirmed[len(unconfirmed)-1])
 	}
 	r.state = consensus.Restore(latest.History(), time.Now(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	restored.History = entry.HistoryOf(r.state.Term)
 	// The empty entry is where the catalog's revisions jump.
 	first := &raftpb.Entry{Term: new(r.state.Term), Index: new(latest.Index + 1)}
 	r.pending, r.last = append(consensus.SetAside(unconfirmed, r.state.Term), first), position(first)

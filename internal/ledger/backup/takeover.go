@@ -72,20 +72,28 @@ func CheckOwner(ctx context.Context, client *ledger.Client, leader ledger.Member
 
 // TakeArchive gives the archive to the leader's ledger, in a new turn.
 func TakeArchive(ctx context.Context, client *ledger.Client, leader ledger.Member, archive pack.Archive) error {
-	held, err := CheckOwner(ctx, client, leader, archive)
-	if err != nil {
+	if _, err := CheckOwner(ctx, client, leader, archive); err != nil {
 		return err
 	}
 	founding, _, err := foundingOf(ctx, client, leader)
 	if err != nil {
 		return err
 	}
+	return Claim(ctx, archive, founding, leader.History, leader.Purged)
+}
+
+// Claim is TakeArchive for a history that is known to be of the archive's ledger, and has purged up to a revision.
+func Claim(ctx context.Context, archive pack.Archive, founding uint64, history entry.History, purged uint64) error {
+	held, err := pack.ReadClaim(ctx, archive)
+	if err != nil {
+		return err
+	}
 	if err := pack.EnsureHolder(ctx, archive, founding); err != nil {
 		return err
 	}
-	wanted := pack.Claim{Turn: held.Turn + 1, History: leader.History}
-	if held.History == leader.History { // It goes on keeping out any replica that lacks a removal.
-		wanted.Rev = min(held.Rev, leader.Purged)
+	wanted := pack.Claim{Turn: held.Turn + 1, History: history}
+	if held.History == history { // It goes on keeping out any replica that lacks a removal.
+		wanted.Rev = min(held.Rev, purged)
 	}
 	if held, err = wanted.Make(ctx, archive); err == nil && (held.Turn != wanted.Turn || held.History != wanted.History) {
 		return errors.New("another ledger has taken the archive meanwhile")

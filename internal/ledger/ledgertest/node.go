@@ -46,6 +46,8 @@ type Node struct {
 	// Window and Archive are as for a replica, and may be set while the node is stopped.
 	Window  uint64
 	Archive pack.Archive
+	// BackupKey is as for a replica too.
+	BackupKey func(replica.Scan) ([]byte, error)
 	// Coordinators are those that it takes to be in the catalog. It may be set while the node is stopped.
 	Coordinators []string
 	// Settle is how long it serves nobody after a start.
@@ -98,7 +100,7 @@ func (n *Node) Start() {
 	r, err := replica.Start(replica.Config{
 		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger,
 		FS: faulty, Credentials: "/", CredentialsFS: credentials, SegmentSize: uint32(min(segmentSize, cmp.Or(n.Window/4, segmentSize))),
-		Window: n.Window, Archive: n.Archive, ScrubEvery: 50 * time.Millisecond, Settle: max(n.Settle, 1),
+		Window: n.Window, Archive: n.Archive, BackupKey: n.BackupKey, ScrubEvery: 50 * time.Millisecond, Settle: max(n.Settle, 1),
 		Coordinators: func(replica.Scan) ([]string, error) { return slices.Clone(n.Coordinators), nil },
 		Clock: func() (wall, monotonic time.Duration) {
 			wall, monotonic = clock.System()

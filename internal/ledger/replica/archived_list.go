@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -20,6 +21,10 @@ const (
 	listChore = "keep the list of erasures in the archive"
 	// firstLookTimeout is how long coordinators wait for an archive when a recovered replica starts.
 	firstLookTimeout = 5 * time.Second
+	// listTimeout bounds one put of the list, which commands wait for.
+	listTimeout = 2 * time.Minute
+	// archivePatience is how long one request waits for that.
+	archivePatience = 4 * time.Second
 )
 
 func (e *engine) archivedListLoop() {
@@ -45,12 +50,33 @@ func (e *engine) archivedListLoop() {
 	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
 		err := readOnce(store.WholePackTimeout)
 		if status := e.currentStatus(); err == nil && status.Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
-			ctx, cancel := context.WithTimeout(e.ctx, store.WholePackTimeout)
-			err = archiver.Keep(ctx, status.Term)
+			ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
+			rev := e.store.Applied().Rev
+			if err = archiver.Keep(ctx, status.Term); err == nil {
+				e.archivedRev.Store(rev)
+			}
 			cancel()
 		}
 		pause = lister.done(err)
 	}
+}
+
+// awaitArchive answers once the archive's list has all that was listed before the request. A ledger that may only read
+// its archive, as in a rehearsal, does not wait.
+func (e *engine) awaitArchive(c *call, _ []byte) ([]byte, error) {
+	if err := e.linearize(); err != nil || e.cfg.Archive == nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, archivePatience)
+	defer cancel()
+	for rev := e.store.Applied().Rev; e.archivedRev.Load() < rev && !strings.Contains(e.archiveProblem(), store.TakeOver); {
+		if !e.currentStatus().Leader || e.ctx.Err() != nil {
+			return nil, errStopped
+		} else if sleep.For(ctx, packPause/10) != nil {
+			return nil, entry.ErrArchive
+		}
+	}
+	return nil, nil
 }
 
 // readArchivedList takes only erasures and expiries from before the recovery. The other changes may be an intruder's, which

@@ -62,7 +62,7 @@ func (e *engine) archiveProblem() string {
 		}
 		return ""
 	}
-	for _, name := range []string{claimChore, archiveChore, purgeChore, indexChore, listChore} {
+	for _, name := range []string{claimChore, archiveChore, purgeChore, indexChore, listChore, shipChore, compactChore} {
 		if failure, failed := e.packing.failures.Load(name); failed {
 			return fmt.Sprint(failure)
 		}
@@ -72,6 +72,9 @@ func (e *engine) archiveProblem() string {
 	}
 	if wait := e.store.ArchiveWait(); wait > lateAfter {
 		return fmt.Sprintf("a pack has waited %v for the archive, which takes packs more slowly than they are made", wait.Round(time.Minute))
+	}
+	if age := e.backupAge(); age > backupLateAfter {
+		return fmt.Sprintf("the backup in the archive is %v behind", age.Round(time.Minute))
 	}
 	return ""
 }

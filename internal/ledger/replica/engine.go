@@ -38,6 +38,7 @@ type engine struct {
 	damage     damage
 	packing    packing
 	purger     *store.Purger
+	shipment   shipment
 	noting     sync.Mutex // guards note
 	note       store.NoteKeeper
 	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
@@ -56,6 +57,8 @@ type engine struct {
 	yieldedAt time.Time // for yieldToLister; turn guards it
 	// lookedInArchive closes after the first try at adding the archive's list to the note.
 	lookedInArchive chan struct{}
+	// archivedRev is the revision up to which this replica, as the leader, has put the list in the archive.
+	archivedRev atomic.Uint64
 
 	// turn guards the rest.
 	turn      sync.Mutex
@@ -164,6 +167,7 @@ func (e *engine) run() error {
 	e.users.Go(e.archiveLoop)
 	e.users.Go(e.archivedListLoop)
 	e.users.Go(e.claimLoop)
+	e.users.Go(e.shipLoop)
 	e.users.Go(e.scrubLoop)
 	e.users.Go(e.removalLoop)
 	e.users.Go(e.owedLoop)

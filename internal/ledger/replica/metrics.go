@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -77,7 +78,11 @@ func newMetrics(r *Replica) *metrics {
 	count("packing", "1 while a pack is being made.", func(e *engine) int { return int(e.packing.busy.Load()) })
 	count("lost_packs", "Packs that were found missing or altered, and are not repaired.", (*engine).lostPacks)
 	flag("archive_failing", "1 if the archive cannot be reached, written or purged, or lacks a pack.", func() bool { return r.member().ArchiveProblem != "" })
-	count("pending_removals", "Erasures and expiries whose data may still be on this disk or in the archive.", func(e *engine) int { return e.purger.Pending() })
+	count("pending_removals", "Erasures and expiries whose data may still be on this disk or in the archive.", func(e *engine) int {
+		_, pending := e.purgeProgress(e.currentStatus().Leader)
+		return pending
+	})
+	count("backup_age_seconds", "Age of the oldest entry that the backup in the archive lacks, on the leader.", func(e *engine) int { return int(math.Ceil(e.backupAge().Seconds())) })
 	saves := with.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "saves_total", Help: "Proposals answered, by result.",
 	}, []string{"result"})

@@ -67,6 +67,8 @@ type Config struct {
 	Window uint64
 	// Archive, if set, takes the packs off the disk.
 	Archive pack.Archive
+	// BackupKey, if set, finds the public key in the catalog to which the leader encrypts a backup in the archive.
+	BackupKey func(Scan) ([]byte, error)
 
 	// The rest is for tests, and may be zero.
 	FS, CredentialsFS vfs.FS
@@ -275,8 +277,8 @@ func (r *Replica) member() entry.Member {
 			m.Unpromised, m.MarksAhead = e.node.Unproven()
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped
-		m.Packed, m.Purging, m.ArchiveProblem = e.store.Snapshot().Index, e.purger.Pending(), e.archiveProblem()
-		m.Purged = e.purger.Purged()
+		m.Packed, m.ArchiveProblem = e.store.Snapshot().Index, e.archiveProblem()
+		m.Purged, m.Purging = e.purgeProgress(m.Leads)
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
 		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.packProblem())
 		if m.Problem == "" && len(e.lacking()) > 0 {

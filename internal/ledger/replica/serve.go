@@ -43,6 +43,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindCheckIn:      (*engine).checkIn,
 		rpc.KindPromise:      (*engine).hearPromise,
 		rpc.KindPassOn:       (*engine).passedOn,
+		rpc.KindAwaitArchive: (*engine).awaitArchive,
 		rpc.KindTime:         (*engine).commitTime,
 		rpc.KindRaiseVersion: (*engine).raiseVersion,
 	},

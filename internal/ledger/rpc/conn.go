@@ -82,6 +82,7 @@ const (
 	KindPassOn       Kind = 70
 	KindCheckIn      Kind = 80
 	KindPromise      Kind = 81
+	KindAwaitArchive Kind = 115
 )
 
 // Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.

@@ -13,15 +13,18 @@ import (
 // ErrNotAReader means that none of a coordinator's secrets opens the keyring.
 var ErrNotAReader = errors.New("the keyring is not encrypted for this coordinator: it was revoked, or belongs to another cluster")
 
-var (
-	kem     = hpke.DHKEM(ecdh.X25519())
-	purpose = []byte("regioncheck keyring v1")
-)
+var errNoSecretFits = errors.New("it is encrypted to another key")
+
+var kem = hpke.DHKEM(ecdh.X25519())
+
+const keyringPurpose = "regioncheck keyring v1"
 
 // Encrypted is the keyring in the catalog: one HPKE ciphertext for each coordinator,
 // and one for the recovery key. Each is a few kilobytes, so a shared data key would save little.
 type Encrypted struct {
 	Copies map[string][]byte `json:"copies"`
+	// BackupKey is the public half of Keys.BackupSecret. 0.5.1 writes none.
+	BackupKey []byte `json:"backup_key,omitzero"`
 }
 
 // ReaderKey returns the public half of a coordinator's secret, which goes in
@@ -46,32 +49,47 @@ func (k *Keys) Encrypt() (*Encrypted, error) {
 	}
 	out := &Encrypted{Copies: map[string][]byte{}}
 	for name, public := range readers {
-		if out.Copies[name], err = seal(public, plain); err != nil {
+		if out.Copies[name], err = Seal(public, keyringPurpose, plain); err != nil {
 			return nil, fmt.Errorf("encrypt the keyring for %s: %w", name, err)
 		}
 	}
-	return out, nil
+	if secret := k.BackupSecret(); secret != nil {
+		out.BackupKey, err = ReaderKey(secret)
+	}
+	return out, err
 }
 
-func seal(public, plain []byte) ([]byte, error) {
+// Seal encrypts to a ReaderKey, for one purpose.
+func Seal(public []byte, purpose string, plain []byte) ([]byte, error) {
 	key, err := kem.NewPublicKey(public)
 	if err != nil {
 		return nil, err
 	}
-	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), purpose, plain)
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(purpose), plain)
+}
+
+// Open decrypts what Seal made, with whichever secret fits.
+func Open(secrets [][]byte, purpose string, sealed []byte) ([]byte, error) {
+	for _, secret := range secrets {
+		key, err := kem.DeriveKeyPair(secret)
+		if err != nil {
+			return nil, fmt.Errorf("read a secret: %w", err)
+		}
+		if plain, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(purpose), sealed); err == nil {
+			return plain, nil
+		}
+	}
+	return nil, errNoSecretFits
 }
 
 // Decrypt opens the named coordinator's copy with whichever secret fits.
 func (e *Encrypted) Decrypt(name string, secrets [][]byte) (*Keys, error) {
-	for _, secret := range secrets {
-		key, err := kem.DeriveKeyPair(secret)
-		if err != nil {
-			return nil, fmt.Errorf("read the coordinator's secret: %w", err)
-		}
-		if plain, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), purpose, e.Copies[name]); err == nil {
-			keys := new(Keys)
-			return keys, json.Unmarshal(plain, keys)
-		}
+	plain, err := Open(secrets, keyringPurpose, e.Copies[name])
+	if errors.Is(err, errNoSecretFits) {
+		return nil, ErrNotAReader
+	} else if err != nil {
+		return nil, err
 	}
-	return nil, ErrNotAReader
+	keys := new(Keys)
+	return keys, json.Unmarshal(plain, keys)
 }

@@ -71,7 +71,7 @@ const recoveryReader = "recovery key"
 
 // SetRecovery replaces the recovery key.
 func (k *Keys) SetRecovery(key *api.RecoveryKey) error {
-	if _, err := seal(key.Reader, nil); err != nil || len(key.ProofHash) != sha256.Size {
+	if _, err := Seal(key.Reader, keyringPurpose, nil); err != nil || len(key.ProofHash) != sha256.Size {
 		return errors.New("reader must be an X25519 public key, and proof_hash a SHA-256")
 	}
 	if k.Recovery != nil && !bytes.Equal(k.Recovery.Reader, key.Reader) {

@@ -60,12 +60,12 @@ type Service struct {
 
 // Mount adds the routes.
 func (s *Service) Mount(router *web.Router) {
-	router.ForTenant("POST /v1/audit/erasures", api.ScopeErase, s.erase)
+	router.ForTenant("POST /v1/audit/erasures", api.ScopeErase, web.OnceArchived(s.erase))
 	router.ForTenant("GET /v1/audit/erasures/{id}", api.ScopeErase, s.getErasure)
 	router.ForTenant("GET /v1/audit/holds", api.ScopeHold, s.getHolds)
-	router.ForTenant("POST /v1/audit/holds", api.ScopeHold, s.postHold)
+	router.ForTenant("POST /v1/audit/holds", api.ScopeHold, web.OnceArchived(s.postHold))
 	router.ForTenant("DELETE /v1/audit/holds/{id}", api.ScopeHold, s.deleteHold)
-	router.ForTenant("PUT /v1/audit/least-age", api.ScopeHold, s.putLeastAge)
+	router.ForTenant("PUT /v1/audit/least-age", api.ScopeHold, web.OnceArchived(s.putLeastAge))
 }
 
 func decodeSubject(r *web.Request, body any, subject *string) error {
@@ -188,5 +188,6 @@ func (s *Service) getErasure(r *web.Request) (any, error) {
 	rev = max(rev, redone)
 	status, err := s.Ledger.Status(r.Context())
 	purging := slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Purged < rev })
-	return api.ErasureState{Erasure: describe(&erasure), Purged: !purging}, err
+	led := slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Leads }) // Only a leader answers for the backup.
+	return api.ErasureState{Erasure: describe(&erasure), Purged: led && !purging}, err
 }

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/ledger/archive"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/shipping"
+	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/keyring"
+)
+
+func (a *app) backupFetchCommand() *cobra.Command {
+	var keyFile string
+	var from lossFlags
+	command := &cobra.Command{
+		Use:   "fetch URL FOLDER --recovery-key FILE",
+		Short: "Decrypt the backup that the replicas keep in their archive",
+		Long: `Decrypt the backup that the replicas keep in their archive into an empty folder, for 'restore', 'backup check' or
+'backup audit'. It only reads the archive, and needs no node. It exits with 3 if damage or a gap ends the copy early.`,
+		Example: "  regioncheck backup fetch https://s3.example.com/verdicts fetched --recovery-key recovery.key",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			secret, err := readRecoveryKey(cmd, keyFile)
+			if err != nil {
+				return err
+			}
+			from.archiveAddress, from.open = args[0], secret.Open
+			fetched, err := from.fetch(cmd, args[1])
+			if err != nil {
+				return err
+			}
+			if err := a.say(cmd, fetched, "%s", describeFetched(fetched)); err != nil {
+				return err
+			}
+			return noUnless(len(fetched.Faults) == 0)
+		},
+	}
+	command.Flags().StringVar(&keyFile, "recovery-key", "", "file of the recovery key, or - for standard input")
+	from.addAuthority(command)
+	needFlags(command, "recovery-key")
+	return command
+}
+
+func isArchiveAddress(backup string) bool {
+	return strings.HasPrefix(backup, "https://") || strings.HasPrefix(backup, "http://")
+}
+
+func describeFetched(fetched backup.Fetched) string {
+	text := fmt.Sprintf("The archive's backup has %d entries, and ends at %s.", fetched.Entries, fetched.AsOf.Format(time.RFC3339))
+	if len(fetched.Faults) > 0 {
+		text += " Part of it cannot be used:\n  " + strings.Join(fetched.Faults, "\n  ")
+	}
+	return text
+}
+
+// fetch decrypts the archive's backup into a folder. The archive's list has every version of the keyring, and those that the recovery
+// key opens give the backup's keys and the authorities. Only coordinators know what to encrypt a keyring to, so no writer of the bucket can forge one.
+func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error) {
+	bucket, err := archive.New(f.archiveAddress)
+	if err != nil {
+		return backup.Fetched{}, err
+	} else if bucket == nil {
+		return backup.Fetched{}, usageErrorf("give the URL of the replicas' archive")
+	}
+	changes, err := store.UnverifiedChanges(cmd.Context(), bucket)
+	if err != nil {
+		return backup.Fetched{}, err
+	}
+	var trust shipping.Trust
+	refusal := shipping.ErrNone
+	for _, change := range changes {
+		for _, w := range change.Writes {
+			encrypted, ok := enrol.StoredKeyring(entry.KV(w))
+			if !ok {
+				continue
+			}
+			var keys *keyring.Keys
+			if keys, refusal = f.open(encrypted); refusal == nil {
+				f.keyrings = append(f.keyrings, encrypted)
+				trust.Secrets = append(trust.Secrets, keys.BackupSecret())
+			}
+		}
+	}
+	if len(trust.Secrets) == 0 {
+		return backup.Fetched{}, refusal
+	}
+	trust.Secrets = slices.CompactFunc(slices.SortedFunc(slices.Values(trust.Secrets), bytes.Compare), bytes.Equal)
+	// No certificate counts as revoked, since a backup outlasts the replicas that wrote it. A theft revokes the authority.
+	if trust.Signers, err = f.signers(new(knownApart), ""); err != nil {
+		return backup.Fetched{}, err
+	}
+	report := progress(cmd)
+	fetched, err := backup.Fetch(cmd.Context(), bucket, trust, vfs.Default, dir, func(done, total uint64) { report("fetched %d of %d entries", done, total) })
+	if errors.Is(err, shipping.ErrMoved) {
+		err = &exitError{code: exitRetryLater, message: err.Error()}
+	}
+	return fetched, err
+}

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/shipping"
+	"regioncheck/internal/ledger/store"
+)
+
+var shippedBackups = version.Since(version.V2, "continuous backups in the archive")
+
+const (
+	shipChore    = "back up the log"
+	compactChore = "back up the snapshot"
+	// shipEvery is about how much a loss of every replica loses. Each round costs four requests.
+	shipEvery = 2 * time.Second
+	// backupLateAfter is when its age is a problem, though no request fails. A ledger that has started afresh waits half as long for its claim.
+	backupLateAfter = 90 * time.Second
+)
+
+// shipment is the leader's work on the backup in the archive.
+type shipment struct {
+	// writer is nil in a follower, and until the leader has listed the archive.
+	writer atomic.Pointer[shipping.Writer]
+	// asOfMs is the ledger's time up to which the backup was last seen to be whole, or at which the replica last followed.
+	asOfMs atomic.Int64
+}
+
+// ships reports whether this replica keeps the backup whenever it leads.
+func (e *engine) ships() bool {
+	return e.cfg.Archive != nil && e.cfg.BackupKey != nil && shippedBackups.On(e.store.Applied().Version)
+}
+
+func (e *engine) shipLoop() {
+	if e.cfg.Archive == nil {
+		return
+	}
+	e.repeat(shipChore, func() error {
+		status := e.currentStatus()
+		if !status.Leader || !e.ships() {
+			e.shipment.asOfMs.Store(e.clock.NowMs())
+			return nil
+		}
+		return e.shipDuring(status.Term)
+	})
+}
+
+// shipDuring keeps the backup until the term or its series ends.
+func (e *engine) shipDuring(term uint64) error {
+	var working sync.WaitGroup
+	defer working.Wait()
+	ctx, end := context.WithCancel(e.ctx)
+	defer end()
+	working.Go(func() {
+		for e.leadsIn(term) && sleep.For(ctx, packPause) == nil {
+			continue
+		}
+		end()
+	})
+	writer, err := shipping.NewWriter(ctx, e.asShipper(term))
+	if err != nil {
+		return unlessEnded(ctx, err)
+	}
+	e.shipment.writer.Store(writer)
+	defer e.shipment.writer.Store(nil)
+	repeat := func(name string, every time.Duration, work func(context.Context) error) {
+		defer end()
+		c := chore{engine: e, name: name}
+		defer c.done(nil)
+		for next := time.Now(); sleep.Until(ctx, next) == nil && ctx.Err() == nil; {
+			began := time.Now()
+			err := work(ctx)
+			if errors.Is(err, shipping.ErrEnded) {
+				return
+			}
+			next = began.Add(max(every, c.done(unlessEnded(ctx, err))))
+		}
+	}
+	working.Go(func() { repeat(compactChore, packPause, writer.Compact) })
+	repeat(shipChore, shipEvery, func(ctx context.Context) error {
+		defer e.backupAge() // while the log still has the entry that tells
+		return writer.ShipLog(ctx)
+	})
+	return nil
+}
+
+func unlessEnded(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return store.ErrBehind
+	}
+	return err
+}
+
+func (e *engine) leadsIn(term uint64) bool {
+	status := e.currentStatus()
+	return status.Leader && status.Term == term
+}
+
+func (e *engine) asShipper(term uint64) shipping.Leader {
+	return shipping.Leader{
+		Store: e.store, Archive: e.cfg.Archive, Signer: e.cfg.Identity, Term: term,
+		Entries: e.readEntries, Claim: e.purger.CheckClaim,
+		Key: func() ([]byte, error) { return e.cfg.BackupKey(e.store.Scan) },
+		Confirm: func() error {
+			if err := e.linearize(); err != nil || e.leadsIn(term) {
+				return err
+			}
+			return rpc.ErrElsewhere
+		},
+	}
+}
+
+// backupAge returns, in the leader, the age of the oldest entry that a recovery from the archive would lack.
+func (e *engine) backupAge() time.Duration {
+	if !e.currentStatus().Leader || !e.ships() {
+		return 0
+	}
+	nowMs := e.clock.NowMs()
+	e.shipment.asOfMs.CompareAndSwap(0, nowMs)
+	if writer := e.shipment.writer.Load(); writer != nil {
+		if reach := writer.Reach(); reach >= e.store.Applied().Index {
+			e.shipment.asOfMs.Store(nowMs)
+		} else if timeMs, known := e.store.TimeAt(reach + 1); known && reach > 0 {
+			e.shipment.asOfMs.Store(timeMs)
+		}
+	}
+	return time.Duration(max(nowMs-e.shipment.asOfMs.Load(), 0)) * time.Millisecond
+}
+
+// purgeProgress returns the revision of the last removal whose data has gone, and counts the later ones. The leader answers for the backup too.
+func (e *engine) purgeProgress(leads bool) (purged uint64, pending int) {
+	purged = e.purger.Purged()
+	if leads && e.ships() {
+		var shipped uint64
+		if writer := e.shipment.writer.Load(); writer != nil {
+			shipped = writer.Purged()
+		}
+		purged = min(purged, shipped)
+	}
+	return purged, len(e.store.Removals().Between(purged, math.MaxUint64))
+}

@@ -1,0 +1,85 @@
+package shipping
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"golang.org/x/sync/errgroup"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/store"
+)
+
+// A piece holds frames as the log does. They are not compressed: most of a verdict is signatures, and the leader's time is dear.
+const (
+	pieceBytes   = 8 << 20
+	piecesAtOnce = 4
+	// mergeAt is how many small pieces are shipped again as one, so that a quiet ledger's do not pile up.
+	mergeAt = 16
+)
+
+const idle = math.MaxUint64
+
+// ShipLog puts the applied entries that the series lacks in the archive. Any that were packed first come with the next base.
+func (w *Writer) ShipLog(ctx context.Context) error {
+	applied := w.leader.Store.Applied().Index
+	_, shipped := w.objects().of(w.series, kindPiece).chain(w.leader.Store.Snapshot().Index)
+	if shipped >= applied {
+		return nil
+	}
+	if err := w.checkSeries(ctx); err != nil {
+		return err
+	}
+	w.shippingAfter.Store(shipped)
+	defer w.shippingAfter.Store(idle)
+	return w.ship(ctx, shipped, applied)
+}
+
+// ship puts the entries after one index and up to another.
+func (w *Writer) ship(ctx context.Context, after, last uint64) error {
+	puts, putting := errgroup.WithContext(ctx)
+	puts.SetLimit(piecesAtOnce)
+	for after < last && putting.Err() == nil {
+		piece, frames, err := w.readPiece(after, last)
+		if err != nil {
+			return errors.Join(err, puts.Wait())
+		}
+		puts.Go(func() error { return w.put(ctx, piece, frames) })
+		after = piece.last
+	}
+	return errors.Join(puts.Wait(), ctx.Err())
+}
+
+func (w *Writer) readPiece(after, last uint64) (piece object, frames []byte, _ error) {
+	entries, err := w.leader.Entries(after+1, last+1, pieceBytes)
+	if errors.Is(err, raft.ErrCompacted) {
+		return piece, nil, store.ErrBehind
+	} else if err != nil {
+		return piece, nil, err
+	}
+	const perEntry = 64 // as the store counts, which is more than a frame's header
+	piece = w.newObject(kindPiece, after, after+uint64(len(entries)))
+	for _, e := range entries {
+		piece.bytes += uint64(len(e.GetData())) + perEntry
+	}
+	frames = make([]byte, 0, piece.bytes)
+	for _, e := range entries {
+		frames = disklog.AppendFrame(frames, e, e.GetIndex())
+	}
+	return piece, frames, nil
+}
+
+// mergeable returns the longest end of a chain that is worth shipping as one piece, if any. Its first piece is at most half
+// of it, so a byte is shipped again only a few times.
+func mergeable(chain objects) (run objects) {
+	var rest uint64
+	for i := len(chain) - 1; i >= 0 && rest+chain[i].bytes <= pieceBytes; i-- {
+		if len(chain)-i >= mergeAt && chain[i].bytes <= rest {
+			run = chain[i:]
+		}
+		rest += chain[i].bytes
+	}
+	return run
+}

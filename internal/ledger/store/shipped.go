@@ -1,0 +1,64 @@
+package store
+
+import (
+	"context"
+	"io/fs"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/pki/identity"
+)
+
+// SnapshotAndFile returns the snapshot on disk, and the content of its file.
+func (s *Store) SnapshotAndFile() (*Snapshot, []byte, error) {
+	content, err := disklog.ReadFile(s.opts.FS, s.path(SnapshotFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	snap, err := decodeSnapshot(content, SourceAt(s.opts.FS, s.opts.Dir))
+	return snap, content, err
+}
+
+// TimeAt returns the ledger's time after an entry that is applied and not packed.
+func (s *Store) TimeAt(index uint64) (timeMs int64, known bool) {
+	found, err := get(s.index, numberKey(tableEntry, index), func(value []byte) error {
+		st, err := decodeStep(value)
+		timeMs = st.timeMs
+		return err
+	})
+	return timeMs, found && err == nil
+}
+
+// RowFiles names the files that the snapshot needs, other than its packs.
+func (snap *Snapshot) RowFiles() (names []string) {
+	for _, sum := range snap.partSums() {
+		names = append(names, sum.name())
+	}
+	return names
+}
+
+// ReadRows returns one of RowFiles, once it has been checked against its name.
+func (snap *Snapshot) ReadRows(name string) ([]byte, error) {
+	for _, sum := range snap.partSums() {
+		if sum.name() == name {
+			return snap.readPart(sum)
+		}
+	}
+	return nil, fs.ErrNotExist
+}
+
+// UnverifiedChanges returns the lasting changes that an archive's list claims, whoever signed them.
+func UnverifiedChanges(ctx context.Context, archive pack.Archive) (changes []entry.Lasting, _ error) {
+	holder, err := pack.ReadHolder(ctx, archive)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := readListObjects(ctx, archive, holder.Founding, identity.Signers{})
+	for _, o := range objects {
+		if o.line != nil {
+			changes = append(changes, o.line.Lasting...)
+		}
+	}
+	return changes, err
+}
