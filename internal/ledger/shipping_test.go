@@ -59,7 +59,7 @@ func (s shipper) save(subject string) ledger.Saved {
 }
 
 func (s shipper) trust() shipping.Trust {
-	return shipping.Trust{Secrets: [][]byte{backupSecret}, Signers: s.Authority.Node(identity.Ledger, "reader").Signers()}
+	return shipping.Trust{Secrets: [][]byte{backupSecret}, Signers: s.Authority.Issue(identity.Ledger, "reader").Signers()}
 }
 
 func (s shipper) fetch() (vfs.FS, backup.Fetched) {
@@ -254,7 +254,7 @@ func TestAFetchEndsBeforeAPieceThatIsNotAReplicas(t *testing.T) {
 			return signed
 		}
 		for _, content := range [][]byte{
-			{}, sound[:len(sound)-1], signedBy(s.Authority.Node(identity.Verifier, "v1")), signedBy(identitytest.NewAuthority(t).Node(identity.Ledger, "ledger-1")),
+			{}, sound[:len(sound)-1], signedBy(s.Authority.Issue(identity.Verifier, "v1")), signedBy(identitytest.New(t).Issue(identity.Ledger, "ledger-1")),
 		} {
 			s.archive.Objects.Store(name, content)
 			_, fetched := s.fetch()
