@@ -70,6 +70,13 @@ it needs --accept-loss, and otherwise exits with 3.`,
 				if r.losses.onlyBackups {
 					fmt.Fprintln(w, "No replica's list was given. Before you let clients in, repeat every erasure, revocation and hold since that time.")
 				}
+				if r.KeepAuthority {
+					fmt.Fprintf(w, "Move each of %s to its machine. The verifiers, agents and clients that you have need nothing new.
+", made.Credentials("*"))
+					fmt.Fprintf(w, "%s has one more admin key.
+", made.AdminKeyFile)
+					return
+				}
 				writeInstallation(w, made.Installation)
 			})
 		},

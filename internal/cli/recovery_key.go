@@ -29,7 +29,7 @@ func (a *app) keysRecoveryCommand() *cobra.Command {
 		Use:   "recovery FILE",
 		Short: "Set or replace the recovery key",
 		Long: `Make the key in FILE the cluster's recovery key, after making one there if there is no such file.
-Keep it offline, and take a backup: earlier ones open only with the key of their day.`,
+Keep it offline. The archive's backup follows it, but a backup folder opens only with the key of its last run.`,
 		Example: "  regioncheck keys recovery recovery-2.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
@@ -48,7 +48,7 @@ Keep it offline, and take a backup: earlier ones open only with the key of their
 				return err
 			}
 			return a.say(cmd, map[string]string{"recovery_key": public.ID()},
-				"The recovery key is %s. Keep %s offline, and take a backup.", public.ID(), args[0])
+				"The recovery key is %s. Keep %s offline, and bring any backup folder up to date.", public.ID(), args[0])
 		}),
 	}
 }
