@@ -71,10 +71,8 @@ it needs --accept-loss, and otherwise exits with 3.`,
 					fmt.Fprintln(w, "No replica's list was given. Before you let clients in, repeat every erasure, revocation and hold since that time.")
 				}
 				if r.KeepAuthority {
-					fmt.Fprintf(w, "Move each of %s to its machine. The verifiers, agents and clients that you have need nothing new.
-", made.Credentials("*"))
-					fmt.Fprintf(w, "%s has one more admin key.
-", made.AdminKeyFile)
+					fmt.Fprintf(w, "Move each of %s to its machine. The verifiers, agents and clients that you have need nothing new.\n", made.Credentials("*"))
+					fmt.Fprintf(w, "%s has one more admin key.\n", made.AdminKeyFile)
 					return
 				}
 				writeInstallation(w, made.Installation)

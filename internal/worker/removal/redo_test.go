@@ -23,7 +23,7 @@ type purgedTo struct {
 }
 
 func (p *purgedTo) Status(context.Context) (ledger.Status, error) {
-	return ledger.Status{Members: []ledger.Member{{Purged: p.rev.Load()}}}, nil
+	return ledger.Status{Members: []ledger.Member{{Leads: true, Purged: p.rev.Load()}}}, nil
 }
 
 // recoveredRig has erased the watched server alice, whose enrolments a recovery has then brought back.
