@@ -67,7 +67,7 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("PUT /v1/tenants/{name}", api.ScopeAdmin, s.putTenant)
 	rt.JSON("GET /v1/api-keys", api.ScopeAdmin, s.apiKeys)
 	rt.JSON("POST /v1/api-keys", api.ScopeAdmin, s.createAPIKey)
-	rt.JSON("DELETE /v1/api-keys/{id}", api.ScopeAdmin, s.revokeAPIKey)
+	rt.JSON("DELETE /v1/api-keys/{id}", api.ScopeAdmin, web.OnceArchived(s.revokeAPIKey))
 
 	rt.JSON("GET /v1/ready", web.Public, s.ready)
 	rt.JSON("GET /v1/status", api.ScopeMonitor, s.status)
@@ -79,9 +79,9 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("GET /v1/join-tokens", api.ScopeAdmin, s.invitations)
 	rt.JSON("DELETE /v1/join-tokens/{name}", api.ScopeAdmin, s.revokeInvitation)
 	rt.JSON("PUT /v1/nodes/{name}", api.ScopeAdmin, s.editNode)
-	rt.JSON("DELETE /v1/nodes/{name}", api.ScopeAdmin, s.removeNode)
+	rt.JSON("DELETE /v1/nodes/{name}", api.ScopeAdmin, web.OnceArchived(s.removeNode))
 	rt.JSON("POST /v1/nodes/{name}/rotate", api.ScopeAdmin, s.rotateNode)
-	rt.JSON("POST /v1/nodes/{name}/revoke", api.ScopeAdmin, s.revokeVerifier)
+	rt.JSON("POST /v1/nodes/{name}/revoke", api.ScopeAdmin, web.OnceArchived(s.revokeVerifier))
 	rt.JSON("POST /v1/nodes/{name}/resurvey", api.ScopeAdmin, s.resurvey)
 	rt.JSON("POST /v1/drain", api.ScopeDrain, s.drain)
 	rt.JSON("POST /v1/undrain", api.ScopeDrain, s.undrain)
@@ -90,9 +90,9 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("GET /v1/keyring", api.ScopeMonitor, s.keyring)
 	rt.JSON("POST /v1/keyring", api.ScopeAdmin, s.stageKey)
 	rt.JSON("PUT /v1/keyring/endorsements", api.ScopeAdmin, s.endorse)
-	rt.JSON("PUT /v1/keyring/recovery", api.ScopeAdmin, s.setRecoveryKey)
+	rt.JSON("PUT /v1/keyring/recovery", api.ScopeAdmin, web.OnceArchived(s.setRecoveryKey))
 	rt.JSON("POST /v1/keyring/{id}/activate", api.ScopeAdmin, s.activateKey)
-	rt.JSON("POST /v1/keyring/{id}/revoke", api.ScopeAdmin, s.revokeKey)
+	rt.JSON("POST /v1/keyring/{id}/revoke", api.ScopeAdmin, web.OnceArchived(s.revokeKey))
 
 	// These take the recovery key, a join token or a node's certificate in place of an API key.
 	rt.JSON("POST /v1/api-keys/recover", web.Public, s.recoverAdminKey)
