@@ -117,12 +117,16 @@ func TestTheArchivesBackupOutlastsFaultsAndElections(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			simtest.Test(t, func(t *testing.T) { shipAmidFaults(t, seed) })
+			simtest.Test(t, func(t *testing.T) {
+				t.Helper()
+				shipAmidFaults(t, seed)
+			})
 		})
 	}
 }
 
 func shipAmidFaults(t *testing.T, seed uint64) {
+	t.Helper()
 	s, random := startShipping(t, 3), rand.New(rand.NewPCG(seed, 1))
 	var drawing sync.Mutex
 	faults := rand.New(rand.NewPCG(seed, 2))
