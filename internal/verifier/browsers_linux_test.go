@@ -132,6 +132,17 @@ func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
 	assert.Zero(t, s.Status().Exchanges)
 }
 
+func TestRefusedBrowsersAreToldOnlyToTheCellThatFillsTheVerifier(t *testing.T) {
+	r := newRig(t)
+	busy := r.anotherCell()
+	r.run(time.Second)
+	r.status()
+	r.account.share.begunRate, busy.share.begunRate = 100, 1000
+	assert.False(t, r.engine.admitConnection(longestQueue))
+	assert.EqualValues(t, 1, r.engine.status(busy).Refused)
+	assert.Zero(t, r.status().Refused)
+}
+
 func TestAQueueOfBrowsersIsToldOfBeforeAnyIsRefused(t *testing.T) {
 	for _, c := range []struct {
 		waited   time.Duration
