@@ -1,5 +1,7 @@
 // Lets calls that are made together share a message.
 
+import type { Cancellation } from "./cancellation.js";
+
 /** Bounds the calls that go to one coordinator at once, so that a burst is spread over several. */
 const maxBatch = 64;
 /** A longer body goes alone, so that its refusal is not its neighbours'. */
@@ -8,7 +10,7 @@ export const maxBodyBytes = 16 << 10;
 export interface Item {
   body: string;
   /** Aborts when the caller has left. */
-  signal: AbortSignal;
+  signal: Cancellation;
   resolve: (answer: unknown) => void;
   reject: (error: unknown) => void;
 }
@@ -20,7 +22,7 @@ export class Batcher<T> {
   /** `send` settles every item that it is given. */
   constructor(private readonly send: (items: Item[]) => void) {}
 
-  add(body: string, signal: AbortSignal): Promise<T> {
+  add(body: string, signal: Cancellation): Promise<T> {
     return new Promise((resolve, reject) => {
       const item = { body, signal, resolve: resolve as Item["resolve"], reject };
       if (Buffer.byteLength(body) > maxBodyBytes) this.send([item]);

@@ -1,9 +1,8 @@
-import { setTimeout as sleep } from "node:timers/promises";
-
 import type { JSONWebKeySet } from "jose";
 
 import type { Ask, Challenge, Preparation, PreparationRequest, Problem, Submission, Verdict } from "./api.js";
 import { Batcher, type Item } from "./batch.js";
+import { Cancellation } from "./cancellation.js";
 import { type CallOptions, defaultTime, within } from "./deadline.js";
 import { Hedger } from "./hedger.js";
 import { type Coordinator, Pool } from "./pool.js";
@@ -109,7 +108,7 @@ export class Client {
         } catch (error) {
           const pause = error instanceof ProblemError ? error.retryAfterMs : lostPauseMs * (0.5 + Math.random());
           if (pause === undefined || performance.now() + pause > giveUp) throw error;
-          await sleep(pause, undefined, { signal });
+          await signal.sleep(pause);
         }
       }
     });
@@ -138,12 +137,12 @@ export class Client {
       if (error instanceof ProblemError && error.retryAfterMs !== undefined) hedger?.pause(error.retryAfterMs);
       item.reject(error);
     };
-    const left = new AbortController();
-    const noteLeaving = () => pending.every(({ signal, settled }) => settled ?? signal.aborted) && left.abort();
-    for (const { signal } of items) signal.onabort = noteLeaving;
+    const left = new Cancellation();
+    const noteLeaving = () => pending.every(({ signal, settled }) => settled ?? signal.aborted) && left.abort(new Error("every caller has its answer or has left"));
+    for (const { signal } of items) signal.onAbort(noteLeaving);
     noteLeaving();
     try {
-      await this.#call(left.signal, hedger, async (coordinator, signal) => {
+      await this.#call(left, hedger, async (coordinator, signal) => {
         for (const item of pending) if (item.signal.aborted) item.reject(item.signal.reason);
         pending = pending.filter((item) => !item.signal.aborted && !item.settled);
         const sent = pending;
@@ -175,7 +174,7 @@ export class Client {
   }
 
   /** Sends late calls to a second coordinator too, if one is well and has room. A failure there ends no call. */
-  async #overtake(kind: CallKind, hedger: Hedger, late: { coordinator: Coordinator; sentAt: number }, items: Pending[], signal: AbortSignal): Promise<void> {
+  async #overtake(kind: CallKind, hedger: Hedger, late: { coordinator: Coordinator; sentAt: number }, items: Pending[], signal: Cancellation): Promise<void> {
     const slow = this.#pool.members.filter((c) => c === late.coordinator || hedger.slow(c));
     // One that has said nothing since may be behind the same fault.
     const second = this.#pool.take(slow, true, (c) => c.heardAt < late.sentAt);
@@ -196,7 +195,7 @@ export class Client {
   }
 
   /** Tries coordinators until one gives an answer that another would not better. It can come back to one that was silent, or whose connection broke. */
-  async #call<T>(left: AbortSignal, hedger: Hedger | undefined, attempt: (coordinator: Coordinator, signal: AbortSignal) => Promise<T>): Promise<T> {
+  async #call<T>(left: Cancellation, hedger: Hedger | undefined, attempt: (coordinator: Coordinator, signal: Cancellation) => Promise<T>): Promise<T> {
     const tried: Coordinator[] = [];
     const broken = new Set<Coordinator>();
     let failure: unknown;
@@ -204,8 +203,8 @@ export class Client {
     const avoid = (c: Coordinator) => hedger?.avoids(c) ?? false;
     for (let next, tries = 2 * this.#pool.members.length; tries > 0 && (next = this.#pool.take(tried, shed, avoid)); tries--) {
       left.throwIfAborted();
-      const call = new AbortController();
-      left.addEventListener("abort", () => call.abort(), { signal: call.signal });
+      const call = new Cancellation();
+      left.onAbort(() => call.abort(left.reason));
       if (this.#pool.members.length > 1) {
         const { transport } = next;
         const leave = () => {
@@ -213,11 +212,11 @@ export class Client {
           call.abort(silence);
           transport.abandon(silence);
         };
-        this.#pool.silence(next, call.signal).then(leave, () => undefined);
+        this.#pool.silence(next, call).then(leave, () => undefined);
       }
       next.open++;
       try {
-        const answer = await attempt(next, call.signal);
+        const answer = await attempt(next, call);
         next.answer(true);
         this.#retries = Math.min(this.#retries + retriesEarned, mostRetries);
         return answer;
@@ -234,7 +233,7 @@ export class Client {
         }
         if (!(failure instanceof ProblemError)) failure = error;
         if (error instanceof BrokenConnectionError && !broken.has(next)) broken.add(next);
-        else if (!call.signal.aborted) tried.push(next);
+        else if (!call.aborted) tried.push(next);
       } finally {
         next.open--;
         call.abort(null);

@@ -1,3 +1,5 @@
+import { Cancellation } from "./cancellation.js";
+
 export interface CallOptions {
   /** Ends the call, which then rejects with the signal's reason. It takes the place of the default time, but not of a `timeoutMs`. */
   signal?: AbortSignal;
@@ -15,21 +17,21 @@ export const defaultTime = (options: CallOptions | undefined, usualMs: number) =
 export async function within<T>(
   options: CallOptions | undefined,
   usualMs: number,
-  work: (left: AbortSignal, deadline: number) => Promise<T>,
+  work: (left: Cancellation, deadline: number) => Promise<T>,
 ): Promise<T> {
   const { signal, timeoutMs = usualMs } = options ?? {};
   if (!(typeof timeoutMs === "number" && timeoutMs > 0 && timeoutMs <= longestMs)) {
     throw new RangeError(`timeoutMs must be a number above 0, and at most ${longestMs}`);
   }
   signal?.throwIfAborted();
-  const left = new AbortController();
+  const left = new Cancellation();
   const abort = () => left.abort(signal?.reason);
   const timer = setTimeout(() => left.abort(new DOMException(`no coordinator answered in ${timeoutMs} ms`, "TimeoutError")), timeoutMs);
   signal?.addEventListener("abort", abort);
   try {
     return await new Promise<T>((resolve, reject) => {
-      left.signal.addEventListener("abort", () => reject(left.signal.reason as Error));
-      work(left.signal, performance.now() + timeoutMs).then(resolve, reject);
+      left.onAbort(() => reject(left.reason));
+      work(left, performance.now() + timeoutMs).then(resolve, reject);
     });
   } finally {
     clearTimeout(timer);

@@ -1,5 +1,6 @@
 // Decides which calls also go to a second coordinator, by the same rules as the Go client, whose hedger.go has the reasons.
 
+import type { Cancellation } from "./cancellation.js";
 import type { Coordinator } from "./pool.js";
 
 /** A call is hedged after a round trip and three times what such calls usually take, within these bounds. */
@@ -39,7 +40,7 @@ export class Hedger {
   }
 
   /** Notes a batch that is sent now, and calls `hedge` if its `open` calls are to be hedged before the signal aborts. */
-  watch(coordinator: Coordinator, signal: AbortSignal, open: () => number, hedge: () => void): void {
+  watch(coordinator: Coordinator, signal: Cancellation, open: () => number, hedge: () => void): void {
     const suspect = this.#suspects.get(coordinator);
     if (suspect && this.slow(coordinator)) {
       suspect.trialGapMs = Math.min(2 * suspect.trialGapMs, mostTrialGapMs);
@@ -51,7 +52,7 @@ export class Hedger {
       else timer = setTimeout(look, askAgainMs);
     };
     let timer = setTimeout(look, leastDelayMs);
-    signal.addEventListener("abort", () => clearTimeout(timer));
+    signal.onAbort(() => clearTimeout(timer));
   }
 
   answered(coordinator: Coordinator, tookMs: number, calls: number): void {

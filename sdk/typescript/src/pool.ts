@@ -1,8 +1,7 @@
 // Chooses among coordinators by the same rules as the Go client, which docs/libraries.md gives.
 
-import { setTimeout as sleep } from "node:timers/promises";
-
 import { Backlog } from "./backlog.js";
+import type { Cancellation } from "./cancellation.js";
 import type { Transport } from "./transport.js";
 
 /** Coordinators are equally near if their round trips are within this and a quarter of the shortest. */
@@ -101,17 +100,17 @@ export class Pool {
    * Resolves once the coordinator has fallen silent or answers only pings, and rejects when the signal aborts. Either counts
    * only if another has answered meanwhile, since it may be the client's own network that is slow.
    */
-  async silence(coordinator: Coordinator, signal: AbortSignal): Promise<void> {
+  async silence(coordinator: Coordinator, signal: Cancellation): Promise<void> {
     const patience = () => (coordinator.trips.length > 0 ? leastQuietMs + 2 * coordinator.rtt : firstQuietMs);
     const answeredAfter = (then: number) => this.members.some((other) => other !== coordinator && !other.down && other.heardAt > then);
     const began = performance.now();
     while (!answeredAfter(Math.max(began, coordinator.answeredAt) + stuckAfterMs + patience())) {
       const since = performance.now();
-      await sleep(patience(), undefined, { signal });
+      await signal.sleep(patience());
       const quietAt = performance.now();
       while (coordinator.heardAt < since) {
         this.#pingAll(0);
-        await sleep(patience(), undefined, { signal });
+        await signal.sleep(patience());
         if (coordinator.heardAt < since && answeredAfter(quietAt)) return;
       }
     }

@@ -168,7 +168,7 @@ export class Session {
       trigger,
       previous: this.#previous,
     };
-    return within(undefined, challengeLifeMs, (signal) => check(ask, signal));
+    return within(undefined, challengeLifeMs, (left) => check(ask, left.toSignal()));
   }
 }
 

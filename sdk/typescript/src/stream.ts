@@ -5,6 +5,7 @@ import type { ClientRequest, IncomingMessage } from "node:http";
 import WebSocket, { type ClientOptions } from "ws";
 
 import type { Problem } from "./api.js";
+import type { Cancellation } from "./cancellation.js";
 
 /** Time is counted in ticks, so that a stall of this process does not pass for silence of the coordinator. */
 const tickMs = 250;
@@ -91,12 +92,12 @@ export class Stream {
   }
 
   /** Sends calls together, and gives a promise of each one's answer. If `left` aborts, they are given up. */
-  send(word: Word, bodies: string[], left: AbortSignal): Promise<Result>[] {
+  send(word: Word, bodies: string[], left: Cancellation): Promise<Result>[] {
     this.#usedAt = this.#now;
     const first = this.#lastId + 1;
     const answers = bodies.map((body) => this.#add(word, body));
     this.#flush();
-    left.addEventListener("abort", () => {
+    left.onAbort(() => {
       for (let id = first; id < first + bodies.length; id++) this.#finish(id)?.reject(left.reason);
       // Nobody waits for this connection any more.
       if (this.#open.size === 0 && !this.#watch) this.end(left.reason);

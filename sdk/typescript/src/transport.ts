@@ -9,6 +9,7 @@ import { HttpsProxyAgent } from "https-proxy-agent";
 
 import type { Problem } from "./api.js";
 import { maxBodyBytes } from "./batch.js";
+import type { Cancellation } from "./cancellation.js";
 import { keptLookup } from "./lookup.js";
 import { proxyFor } from "./proxy.js";
 import { BrokenConnectionError, NoStreamError, type Result, Stream } from "./stream.js";
@@ -49,7 +50,7 @@ export class Transport {
   }
 
   /** Makes calls of one kind, and gives a promise of each one's answer. */
-  call(kind: CallKind, bodies: string[], signal: AbortSignal): Promise<Result>[] {
+  call(kind: CallKind, bodies: string[], signal: Cancellation): Promise<Result>[] {
     const plain = (body: string | undefined) => this.fetch(paths[kind], body, signal);
     // A body that is too long could end the stream. It comes alone.
     if (performance.now() < this.#plainUntil || Buffer.byteLength(bodies[0] ?? "") > maxBodyBytes) return bodies.map(plain);
@@ -68,8 +69,8 @@ export class Transport {
   }
 
   /** Makes one plain request. It is a GET if it has no body. */
-  async fetch(path: string, body: string | undefined, signal: AbortSignal): Promise<Result> {
-    const { response } = await this.#send(path, body, signal);
+  async fetch(path: string, body: string | undefined, signal: Cancellation): Promise<Result> {
+    const { response } = await this.#send(path, body, signal.toSignal());
     if (response.statusCode === 200) return { ok: await json(response) };
     if (response.headers["content-type"]?.startsWith("application/problem+json")) return { problem: (await json(response)) as Problem };
     response.resume();

@@ -6,10 +6,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { WebSocketServer } from "ws";
 
+import { Cancellation } from "../dist/cancellation.js";
 import { BrokenConnectionError, NoStreamError, Stream } from "../dist/stream.js";
 import { listen } from "./chromium.js";
 
-const staying = new AbortController().signal;
+const staying = new Cancellation();
 
 test("a stream whose coordinator is not ready is retired, and a call that was left is never sent", { timeout: 30_000 }, async () => {
   const server = createServer();
@@ -21,9 +22,9 @@ test("a stream whose coordinator is not ready is retired, and a call that was le
     });
   });
   const stream = new Stream(`http://${await listen(server)}`, {}, 30_000);
-  const leaving = new AbortController();
-  const calls = [...stream.send("ask", ['"left"'], leaving.signal), ...stream.send("ask", ['"kept"'], staying)];
-  leaving.abort();
+  const leaving = new Cancellation();
+  const calls = [...stream.send("ask", ['"left"'], leaving), ...stream.send("ask", ['"kept"'], staying)];
+  leaving.abort(new Error("left"));
   assert.deepEqual((await Promise.allSettled(calls)).map(({ status }) => status), ["rejected", "fulfilled"]);
   while (!stream.retired) await sleep(50);
   assert.equal(received, 'ask 2 "kept"\nping 3 {}\n');
@@ -63,7 +64,7 @@ test("a stream whose coordinator is ready but cannot serve is retired", { timeou
     });
   });
   const stream = new Stream(`http://${await listen(server)}`, {}, 30_000);
-  while (!stream.retired) await Promise.all([...stream.send("ask", ["{}"], new AbortController().signal), sleep(100)]);
+  while (!stream.retired) await Promise.all([...stream.send("ask", ["{}"], new Cancellation()), sleep(100)]);
 });
 
 test("a stream leaves an overloaded coordinator, unless all are", async () => {
