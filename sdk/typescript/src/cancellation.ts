@@ -4,7 +4,7 @@
  */
 export class Cancellation {
   aborted = false;
-  reason: unknown;
+  reason: AbortSignal["reason"];
   readonly #listeners: (() => void)[] = [];
 
   /** Only the first call counts. */
@@ -31,7 +31,7 @@ export class Cancellation {
       const timer = setTimeout(resolve, ms);
       this.onAbort(() => {
         clearTimeout(timer);
-        reject(this.reason);
+        reject(this.reason as Error);
       });
     });
   }

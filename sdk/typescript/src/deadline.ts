@@ -30,7 +30,7 @@ export async function within<T>(
   signal?.addEventListener("abort", abort);
   try {
     return await new Promise<T>((resolve, reject) => {
-      left.onAbort(() => reject(left.reason));
+      left.onAbort(() => reject(left.reason as Error));
       work(left, performance.now() + timeoutMs).then(resolve, reject);
     });
   } finally {
