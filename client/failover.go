@@ -40,7 +40,7 @@ type tries struct {
 	tried []*coordinator
 	shed  bool
 	// avoid, if set, names coordinators to take only if no other is left.
-	avoid func(*coordinator) bool
+	avoid func(*coordinator, time.Time) bool
 	// While there is a hedger, it may have hedge called for an attempt.
 	hedger *hedger
 	hedge  func(*flight)
@@ -93,15 +93,16 @@ func (f *failover) once(caller context.Context, t *tries) (c *coordinator, silen
 	ctx, end := context.WithCancelCause(caller)
 	defer end(nil)
 	f.mu.Lock()
-	if c = f.pool.take(t.tried, t.shed, t.avoid, time.Now()); c == nil {
+	now := time.Now()
+	if c = f.pool.take(t.tried, t.shed, t.avoid, now); c == nil {
 		f.mu.Unlock()
 		return nil, false, errSilent
 	}
 	if len(f.pool.members) > 1 {
-		c.owe(&end, time.Now())
+		c.owe(&end, now)
 		f.keepWatch()
 	}
-	sent := &flight{to: c, sentAt: time.Now(), hedge: t.hedge}
+	sent := &flight{to: c, sentAt: now, hedge: t.hedge}
 	if t.hedger != nil {
 		t.hedger.sent(sent)
 	}
@@ -117,23 +118,24 @@ func (f *failover) once(caller context.Context, t *tries) (c *coordinator, silen
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	now = time.Now()
 	if t.hedger != nil {
-		t.hedger.ended(sent, err == nil, time.Now())
+		t.hedger.ended(sent, err == nil, now)
 		if t.hedger == f.asks && err == nil {
-			c.backlog.note(time.Since(sent.sentAt)-c.rtt(), time.Now())
+			c.backlog.note(now.Sub(sent.sentAt)-c.rtt(), now)
 		}
 	}
 	c.open--
 	delete(c.owed, &end)
 	switch problem, answered := errors.AsType[*api.Problem](err); {
 	case err == nil || answered:
-		c.waitingSince = time.Now()
-		c.hear(!answered || problem.Code != api.CodeUnavailable, time.Now())
+		c.waitingSince = now
+		c.hear(!answered || problem.Code != api.CodeUnavailable, now)
 		if answered && onlyThisIsFull(problem) && t.repeatable {
-			c.fullUntil = time.Now().Add(fullFor)
+			c.fullUntil = now.Add(fullFor)
 		}
 	case caller.Err() == nil:
-		c.fail(time.Now())
+		c.fail(now)
 	}
 	return c, errors.Is(context.Cause(ctx), errSilent), err
 }

@@ -19,7 +19,7 @@ func hedged[T any](ctx context.Context, f *failover, h *hedger, call func(contex
 	defer end(errOvertaken)
 	var first atomic.Pointer[T]
 	t := &tries{repeatable: true, hedger: h}
-	t.avoid = func(c *coordinator) bool { return h.avoids(c, time.Now()) }
+	t.avoid = h.avoids
 	t.attempt = func(ctx context.Context, base string, connected func()) error {
 		answer, err := call(ctx, base, connected)
 		if err == nil {
@@ -52,7 +52,7 @@ func (f *failover) pauseHedging(h *hedger, retryLater *api.Problem) {
 func (f *failover) overtake(ctx context.Context, h *hedger, slow *flight, attempt attempt) bool {
 	t := &tries{repeatable: true, attempt: attempt, shed: true}
 	// One that has said nothing since may be behind the same fault.
-	t.avoid = func(c *coordinator) bool { return c.heardAt.Before(slow.sentAt) }
+	t.avoid = func(c *coordinator, _ time.Time) bool { return c.heardAt.Before(slow.sentAt) }
 	f.mu.Lock()
 	t.tried = slices.DeleteFunc(slices.Clone(f.pool.members), func(c *coordinator) bool { return c != slow.to && !h.slow(c) })
 	f.mu.Unlock()

@@ -65,6 +65,7 @@ type coordinator struct {
 	pinging  bool
 	pingedAt time.Time
 	trips    []time.Duration // of the latest pings
+	shortest time.Duration   // of those
 }
 
 func newPool(urls []string, sticky bool) *pool {
@@ -80,12 +81,12 @@ func (c *coordinator) rtt() time.Duration {
 	if len(c.trips) == 0 {
 		return time.Hour
 	}
-	return slices.Min(c.trips)
+	return c.shortest
 }
 
 // take returns the coordinator for a call that those have failed already, or nil if none is left. One that is down is
 // left only if all are. After one has shed the call, only those that have shed nothing lately are left.
-func (p *pool) take(tried []*coordinator, shed bool, avoid func(*coordinator) bool, now time.Time) *coordinator {
+func (p *pool) take(tried []*coordinator, shed bool, avoid func(*coordinator, time.Time) bool, now time.Time) *coordinator {
 	full := func(c *coordinator) bool { return now.Before(c.fullUntil) }
 	left := prefer(slices.Clone(p.members), func(c *coordinator) bool { return !c.down })
 	left = slices.DeleteFunc(left, func(c *coordinator) bool {
@@ -95,7 +96,7 @@ func (p *pool) take(tried []*coordinator, shed bool, avoid func(*coordinator) bo
 		return nil
 	}
 	if avoid != nil {
-		left = prefer(left, func(c *coordinator) bool { return !avoid(c) })
+		left = prefer(left, func(c *coordinator) bool { return !avoid(c, now) })
 	}
 	if p.sticky {
 		left = prefer(left, func(c *coordinator) bool { return c == p.home })
@@ -178,6 +179,7 @@ func (p *pool) answeredAfter(then time.Time, c *coordinator) bool {
 func (c *coordinator) noteTrip(trip time.Duration) {
 	const kept = 16
 	c.trips = append(c.trips[max(0, len(c.trips)+1-kept):], trip)
+	c.shortest = slices.Min(c.trips)
 }
 
 // watch ends the calls to coordinators that have fallen silent, and returns those to ping. A coordinator is silent only
