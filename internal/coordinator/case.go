@@ -16,42 +16,48 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
+// gathered is a case with the listing of each of its picks. Looking those up again at each stage would miss the cache.
+type gathered struct {
+	record.Case
+	listings [api.MaxVerifiers]*listed
+}
+
 // caseOf gathers all that the judge needs: the reports, the region, the listings, and what is
 // known of each picked verifier's health.
-func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, reports [][]byte) (record.Case, error) {
+func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, reports [][]byte) (gathered, error) {
 	rec, err := record.New(terms, reports)
 	if err != nil {
-		return record.Case{}, api.Refuse(api.CodeBadReport, "%v", err)
+		return gathered{}, api.Refuse(api.CodeBadReport, "%v", err)
 	}
 	rec.UseNewestFormat(c.Catalog.Snapshot().Version())
 	shape, err := c.Catalog.Shape(ctx, terms.Tenant, catalog.ShapeID(terms.RegionHash))
 	if err != nil {
-		return record.Case{}, err
+		return gathered{}, err
 	}
-	prepared := record.Case{Record: rec, Region: shape.Region}
+	prepared := gathered{Case: record.Case{Record: rec, Region: shape.Region}}
 	if terms.HasZones() {
 		if prepared.Zones, err = c.zones(ctx, terms.Tenant, catalog.ShapeID(terms.ZonesHash)); err != nil {
-			return record.Case{}, err
+			return gathered{}, err
 		}
 	}
 	wasReady := c.Roster.Ready()
 	var failure error
 	err = c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {
-		prepared.Verifiers, failure = c.lookUp(snapshot, rec)
+		failure = c.lookUp(snapshot, &prepared)
 		return !errors.Is(failure, errUnknownListing)
 	})
 	if err := cmp.Or(err, failure); err != nil {
-		return record.Case{}, err
+		return gathered{}, err
 	}
 	if err := c.admitDate(ctx); err != nil {
-		return record.Case{}, err
+		return gathered{}, err
 	}
 	if err := c.admitClocks(time.Duration(c.Ledger.Now().Ms-terms.IssuedMs) * time.Millisecond); err != nil {
-		return record.Case{}, err
+		return gathered{}, err
 	}
 	if slices.ContainsFunc(rec.Measurements, func(w record.Measurement) bool { return w.Health == api.DiscardDown }) {
 		if err := c.mayBlame(rec, wasReady); err != nil {
-			return record.Case{}, err
+			return gathered{}, err
 		}
 	}
 	c.excuseWebSockets(rec)
@@ -80,19 +86,22 @@ func (c *Coordinator) excuseWebSockets(rec *record.Record) {
 	}
 }
 
-func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) ([]*record.Verifier, error) {
-	verifiers, revision := make([]*record.Verifier, len(rec.Measurements)), standing.Revision(snapshot)
+// lookUp gives a case its listings, and its measurements their health.
+func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, g *gathered) error {
+	rec, revision := g.Record, standing.Revision(snapshot)
+	g.Verifiers = make([]*record.Verifier, len(rec.Measurements))
 	for i, pick := range rec.Challenge.Picks {
 		listing, err := c.listing(snapshot, pick.Listing)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		verifiers[i] = listing.Verifier
+		g.listings[i] = listing
+		g.Verifiers[i] = listing.Verifier
 		if w := &rec.Measurements[i]; w.Report != nil || !rec.Challenge.IsSpare(i) {
 			w.Health = cmp.Or(listing.discard(snapshot, revision, rec.Challenge.IssuedMs), listing.member.Fault(pick.Run, pick.Clock))
 		}
 	}
-	return verifiers, nil
+	return nil
 }
 
 // discard returns what the catalog, at its standing.Revision, has against a listing that was picked at that time, or nothing.

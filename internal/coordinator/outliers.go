@@ -9,7 +9,6 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/coordinator/outlier"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/protocol/record"
 )
 
 // FindOutliers keeps the verifiers' scores until ctx ends.
@@ -38,13 +37,13 @@ func (c *Coordinator) FindOutliers(ctx context.Context, log *slog.Logger) {
 }
 
 // score tells each verifier's score what became of its report.
-func (c *Coordinator) score(rec *record.Record) {
-	for i, w := range rec.Measurements {
-		switch known, ok := c.listings.Load(rec.Challenge.Picks[i].Listing); {
-		case ok && w.Discard == "":
-			known.(*listed).score.Counted()
-		case ok && w.Discard == api.DiscardLate:
-			known.(*listed).score.WasLate()
+func (g *gathered) score() {
+	for i, w := range g.Record.Measurements {
+		if w.Discard == "" {
+			g.listings[i].score.Counted()
+		}
+		if w.Discard == api.DiscardLate {
+			g.listings[i].score.WasLate()
 		}
 	}
 }

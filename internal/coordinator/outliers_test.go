@@ -11,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/outlier"
+	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -23,8 +24,10 @@ func TestAVerifierThatLagsOrIsLateBecomesASuspect(t *testing.T) {
 		time.Sleep(outlier.LookEvery * 3 / 2)
 		rec := r.colorado.Check(recordtest.Denver).Record
 		rec.Measurements[0].Discard = api.DiscardLate
-		r.score(rec)
-		r.score(rec)
+		g := gathered{Case: record.Case{Record: rec}}
+		require.NoError(t, r.lookUp(r.Catalog.Snapshot(), &g))
+		g.score()
+		g.score()
 		time.Sleep(outlier.LookEvery)
 
 		f, err := r.currentFleet()

@@ -23,7 +23,7 @@ type unanswered struct {
 func (c *Coordinator) count(p *pending) {
 	if p.result.Saved.First {
 		c.metrics.countVerdict(p.Record)
-		c.score(p.Record)
+		p.score()
 	} else if errors.As(p.result.Err, new(ledger.UnansweredError)) {
 		u := &c.unanswered
 		u.mu.Lock()

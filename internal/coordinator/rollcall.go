@@ -119,7 +119,7 @@ func (c *Coordinator) takeNews(p *pending, news *roster.Attendance, onCore func(
 		}()
 		return false, nil
 	}
-	voided, err := c.applyRoll(p.Record, news)
+	voided, err := c.applyRoll(p, news)
 	if voided && err == nil {
 		err = onCore(func() { c.judge(p) })
 	}
@@ -132,10 +132,10 @@ func (c *Coordinator) doWithoutLate(p *pending, news *roster.Attendance, onCore 
 	if p.Record.Judgement.Outcome != api.Confirmed || p.Record.Format() < record.CurrentFormat || isServer(p.Record.Challenge.Context) {
 		return false
 	}
-	trial := &pending{Case: p.Case}
+	trial := &pending{gathered: p.gathered}
 	trial.Record = new(*p.Record)
 	trial.Record.Measurements = slices.Clone(p.Record.Measurements)
-	if _, err := c.applyRoll(trial.Record, news); err != nil || onCore(func() { c.judge(trial) }) != nil {
+	if _, err := c.applyRoll(trial, news); err != nil || onCore(func() { c.judge(trial) }) != nil {
 		return false
 	}
 	with, without := new(p.Record.Finding()), new(trial.Record.Finding())
@@ -157,14 +157,15 @@ func differOnlyInFigures(a, b *api.Finding) bool {
 }
 
 // applyRoll voids the reports that the roll call has shown anything against, and reports whether there were any.
-func (c *Coordinator) applyRoll(rec *record.Record, news *roster.Attendance) (voided bool, err error) {
+func (c *Coordinator) applyRoll(p *pending, news *roster.Attendance) (voided bool, err error) {
+	rec := p.Record
 	wasReady, unheard := c.Roster.Ready(), slices.ContainsFunc(rec.Measurements, reportedButDown)
 	for i, pick := range rec.Challenge.Picks {
 		w := &rec.Measurements[i]
 		if !mayCount(w) {
 			continue
 		}
-		w.Health = c.Roster.Verifier(pick.Verifier).FaultOfExchange(pick.Run, pick.Clock, news.Began(pick.Verifier))
+		w.Health = p.listings[i].member.FaultOfExchange(pick.Run, pick.Clock, news.Began(pick.Verifier))
 		switch {
 		case w.Health != "":
 		case slices.Contains(news.Silent, pick.Verifier):

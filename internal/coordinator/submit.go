@@ -40,7 +40,7 @@ type submitting struct {
 
 // pending is a submission on its way to the ledger. It outlives its callers.
 type pending struct {
-	record.Case
+	gathered
 	catalogRev uint64
 	roll       roll
 	proposed   []byte
@@ -192,8 +192,8 @@ func (c *Coordinator) beginAtOnce(s *submitting) bool {
 }
 
 func (c *Coordinator) newPending(ctx context.Context, s *submitting) (*pending, error) {
-	gathered, err := c.caseOf(ctx, s.terms, s.Reports)
-	return &pending{Case: gathered, catalogRev: s.catalogRev, done: make(chan struct{})}, err
+	g, err := c.caseOf(ctx, s.terms, s.Reports)
+	return &pending{gathered: g, catalogRev: s.catalogRev, done: make(chan struct{})}, err
 }
 
 func (c *Coordinator) judge(batch ...*pending) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ type keptMarks struct {
 	// These belong to the writer. against counts the writes in a row that contradict slow.
 	file, promises notefile.Mending
 	against        int
+	// promised is the note that promises has. Each tick forgets it, so that a file which has gone is made again.
+	promised []byte
 
 	failure atomic.Pointer[error] // nil unless the last write failed or the present one hangs
 	slow    atomic.Bool
@@ -202,6 +205,7 @@ func (k *keptMarks) run(ctx context.Context) {
 		select {
 		case <-k.wake:
 		case <-ticks:
+			k.promised = nil
 		case <-ctx.Done():
 		}
 		k.write()
@@ -244,10 +248,7 @@ func (k *keptMarks) sync(promises, note []byte, moved bool) error {
 		defer k.mu.Unlock()
 		k.announce(errHung)
 	})
-	var err error
-	if len(promises) > 0 {
-		err = k.promises.Write(promises)
-	}
+	err := k.keepPromises(promises)
 	switch {
 	case err != nil:
 	case moved || k.slow.Load() || k.err() != nil:
@@ -262,6 +263,18 @@ func (k *keptMarks) sync(promises, note []byte, moved bool) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", entry.ErrMarkNotKept, err)
 	}
+	return nil
+}
+
+func (k *keptMarks) keepPromises(note []byte) error {
+	if len(note) == 0 || bytes.Equal(note, k.promised) {
+		return nil
+	}
+	k.promised = nil
+	if err := k.promises.Write(note); err != nil {
+		return err
+	}
+	k.promised = note
 	return nil
 }
 

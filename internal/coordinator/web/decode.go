@@ -87,7 +87,7 @@ func Unmarshal(body []byte, value any) error {
 	if err := json.Unmarshal(body, value, json.RejectUnknownMembers(true)); err != nil {
 		return explain(err)
 	}
-	return checkMembers(jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true)), reflect.TypeOf(value))
+	return checkBody(body, reflect.TypeOf(value))
 }
 
 func refuseNull(body []byte) error {

@@ -36,6 +36,16 @@ func membersOf(t reflect.Type) []member {
 	return members
 }
 
+var decoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+
+// checkBody is checkMembers for a whole body.
+func checkBody(body []byte, t reflect.Type) error {
+	decoder := decoders.Get().(*jsontext.Decoder)
+	defer decoders.Put(decoder)
+	decoder.Reset(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true))
+	return checkMembers(decoder, t)
+}
+
 // checkMembers reads a value that is known to decode as a t.
 func checkMembers(decoder *jsontext.Decoder, t reflect.Type) error {
 	switch kind := decoder.PeekKind(); {
