@@ -1,6 +1,6 @@
 // Package wire encodes what provers and verifiers say to each other: packets,
 // the passes that buy an exchange, and the signed reports that end one.
-// docs/protocol.md describes the formats.
+// docs/protocol.md and README.md describe the formats.
 package wire
 
 import (
