@@ -328,6 +328,50 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/audit/extract:
+    get:
+      operationId: beginExtract
+      tags: [audit]
+      summary: Begin a search whose result is signed as complete
+      description: The page has no records. Until an upgrade from 0.5.1 is finished, the answer is not_found.
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: up_to, in: query, required: true, description: The seq of a checkpoint's head., schema: {type: integer, format: int64, minimum: 0}}
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/subject'
+        - $ref: '#/components/parameters/region'
+        - $ref: '#/components/parameters/context'
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ExtractPage'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/audit/extract/next:
+    get:
+      operationId: continueExtract
+      tags: [audit]
+      summary: The next page of such a search
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: manifest, in: query, required: true, description: That of the page before., schema: {type: string}}
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ExtractPage'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/feed:
     get:
       operationId: readFeed
@@ -2441,6 +2485,38 @@ components:
         subject_ref: {type: string, description: Stands for the subject in an erasure.}
         claims: {$ref: '#/components/schemas/Claims'}
         redacted: {$ref: '#/components/schemas/Verdict'}
+    ExtractPage:
+      description: The next records of an extract.
+      type: object
+      required: [records, manifest, more]
+      properties:
+        records: {type: array, items: {$ref: '#/components/schemas/Record'}}
+        manifest: {type: string, description: 'A JWT (EdDSA, typ regioncheck-manifest+jwt) whose payload is ManifestClaims.'}
+        more: {type: boolean}
+    ManifestClaims:
+      description: The service's signed word for which verdicts of a log match a selection.
+      type: object
+      required: [iss, tenant, after, up_to, size, root, next, count, complete]
+      properties:
+        iss: {type: string, const: regioncheck}
+        tenant: {type: string}
+        subject: {type: string}
+        region: {type: string}
+        context: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        after: {type: integer, format: int64, minimum: 0}
+        up_to: {type: integer, format: int64, minimum: 0}
+        size: {type: integer, format: int64, minimum: 0, description: That of the log's tree at up_to.}
+        root: {type: string, description: That of the same tree.}
+        next: {type: integer, format: int64, minimum: 0, description: The last seq that has been searched.}
+        count: {type: integer, format: int64, minimum: 0}
+        digest:
+          description: For each match in turn, the SHA-256 of the digest so far and then its chain, all as hexadecimal text. It begins empty.
+          type: string
+        complete: {type: boolean, description: The search has ended. Only then are expired and erased given.}
+        expired: {type: integer, format: int64, minimum: 0, description: The last verdict that has passed the retention period.}
+        erased: {type: integer, format: int64, minimum: 0, description: The last verdict that an erasure may hide from this search.}
     FeedErasure:
       description: Tells a reader to erase the verdicts that have this subject_ref and a seq of at most up_to.
       type: object

@@ -81,6 +81,8 @@ func (s *server) checks(t *testing.T) {
 	} {
 		ok[none](t, s, key, "GET "+path, nil)
 	}
+	begun := ok[api.ExtractPage](t, s, key, "GET /v1/audit/extract?up_to=3&subject=alice&from=2020-01-01T00:00:00Z", nil)
+	s.claimsFit(t, "ManifestClaims", ok[api.ExtractPage](t, s, key, "GET /v1/audit/extract/next?limit=9&manifest="+begun.Manifest, nil).Manifest)
 	s.besideTheBorder(t, ok[api.Verdict](t, s, "", "POST /v1/verdicts", unmeasured).Token)
 	eraser := ok[api.APIKey](t, s, s.AdminKey, "POST /v1/api-keys", api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeErase, api.ScopeHold, api.ScopeFeed}})
 	fed := ok[api.FeedPage](t, s, eraser.Secret, "GET /v1/feed?limit=1", nil)

@@ -34,6 +34,9 @@ func TestAMemberThatNothingChecksIsAFlaw(t *testing.T) {
 	s.bet("alice")
 	early := s.checkpoint()
 	one := evidence.ExportOptions{Challenge: s.grow(3).Challenge}
+	s.released = true
+	unsigned := s.extract(ofAlice)
+	s.released = false
 	for _, c := range []struct {
 		file        []byte
 		line, added string
@@ -44,7 +47,9 @@ func TestAMemberThatNothingChecksIsAFlaw(t *testing.T) {
 		{s.export(one), "export", "checkpoint", early.Note},
 		{s.export(one), "export", "chain", early.Head.Chain},
 		{s.extract(ofAlice), "end", "checkpoint", early.Note},
-		{s.extract(ofAlice), "end", "head", early.Head.Token},
+		{unsigned, "end", "head", early.Head.Token},
+		{unsigned, "end", "manifest", early.Head.Token},
+		{s.export(evidence.ExportOptions{}), "export", "version", 4},
 	} {
 		s.requireFlaw(edited(t, c.file, c.line, func(m map[string]any) { m[c.added] = c.value }), evidence.VerifyOptions{}, "which such a file does not have")
 	}

@@ -14,6 +14,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/protocol/chain"
 	"regioncheck/internal/protocol/signed"
 	"regioncheck/internal/protocol/tree"
 )
@@ -50,27 +51,45 @@ func (s *Selection) keeps(e *entry) bool {
 		!saved.Before(s.From) && (s.To.IsZero() || saved.Before(s.To)) && (listed || len(s.Challenges) == 0)
 }
 
+func (s *Selection) query() api.AuditQuery {
+	return api.AuditQuery{After: s.After, Subject: s.Subject, Region: s.Region, Context: s.Context, From: s.From, To: s.To}
+}
+
+// A search returns its next records at each call that succeeds, and whether there may be more.
+type search func(ctx context.Context, limit int) (*api.RecordPage, error)
+
 // pages yields the selected records up to a sequence number, in order. It stops after an error.
 func (s *Selection) pages(ctx context.Context, service *client.Client, last uint64) iter.Seq2[[]api.Record, error] {
-	return func(yield func([]api.Record, error) bool) {
-		if len(s.Challenges) > 0 {
-			yield(lookUp(ctx, service, s.Challenges, last))
-			return
+	if len(s.Challenges) > 0 {
+		return func(yield func([]api.Record, error) bool) { yield(lookUp(ctx, service, s.Challenges, last)) }
+	}
+	query := s.query()
+	return pagesOf(ctx, func(ctx context.Context, limit int) (*api.RecordPage, error) {
+		query.Limit = limit
+		page, err := service.Records(ctx, query)
+		if err != nil {
+			return nil, err
 		}
-		query := api.AuditQuery{After: s.After, Subject: s.Subject, Region: s.Region, Context: s.Context, From: s.From, To: s.To}
+		query.After = page.Next
+		page.Records = slices.DeleteFunc(page.Records, func(r api.Record) bool { return r.Seq > last })
+		page.More = page.More && page.Next < last
+		return page, nil
+	})
+}
+
+func pagesOf(ctx context.Context, next search) iter.Seq2[[]api.Record, error] {
+	return func(yield func([]api.Record, error) bool) {
 		for size := uint64(leastPage); ; {
 			began := time.Now()
-			query.Limit = int(size)
-			page, err := patiently(ctx, func(ctx context.Context) (*api.RecordPage, error) { return service.Records(ctx, query) })
+			page, err := patiently(ctx, func(ctx context.Context) (*api.RecordPage, error) { return next(ctx, int(size)) })
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if took := time.Since(began); took > slowPage || len(page.Records) == query.Limit { // A short page says little of the link.
+			if took := time.Since(began); took > slowPage || len(page.Records) == int(size) { // A short page says little of the link.
 				size = nextPage(size, took)
 			}
-			records := slices.DeleteFunc(page.Records, func(r api.Record) bool { return r.Seq > last })
-			if query.After = page.Next; !yield(records, nil) || !page.More || page.Next >= last {
+			if !yield(page.Records, nil) || !page.More {
 				return
 			}
 		}
@@ -110,6 +129,8 @@ func lookUp(ctx context.Context, service *client.Client, challenges []string, la
 type Extracted struct {
 	Tenant   string `json:"tenant"`
 	Verdicts int    `json:"verdicts"`
+	// Complete says that the service has signed that an extract lacks nothing.
+	Complete bool `json:"complete,omitzero"`
 }
 
 // ExtractOptions say what to extract.
@@ -121,8 +142,8 @@ type ExtractOptions struct {
 	Progress func(verdicts int)
 }
 
-// each gives take, in order, what prepare makes of each page of the selection up to a head. It prepares several at once.
-func each[T any](ctx context.Context, service *client.Client, options ExtractOptions, head *api.Head,
+// each gives take, in order, what prepare makes of each page. It prepares several at once.
+func each[T any](ctx context.Context, tenant string, pages iter.Seq2[[]api.Record, error], progress func(verdicts int),
 	prepare func(context.Context, []api.Record) (T, error), take func(T) error,
 ) (Extracted, error) {
 	type prepared struct {
@@ -130,7 +151,7 @@ func each[T any](ctx context.Context, service *client.Client, options ExtractOpt
 		verdicts int
 	}
 	jobs := func(yield func(func(context.Context) (prepared, error)) bool) {
-		for records, err := range options.pages(ctx, service, head.Seq) {
+		for records, err := range pages {
 			if !yield(func(ctx context.Context) (prepared, error) {
 				if err != nil {
 					return prepared{}, err
@@ -142,10 +163,10 @@ func each[T any](ctx context.Context, service *client.Client, options ExtractOpt
 			}
 		}
 	}
-	done := Extracted{Tenant: head.Tenant}
+	done := Extracted{Tenant: tenant}
 	err := inOrder(ctx, exportReaders, jobs, func(p prepared) error {
-		if done.Verdicts += p.verdicts; options.Progress != nil {
-			options.Progress(done.Verdicts)
+		if done.Verdicts += p.verdicts; progress != nil {
+			progress(done.Verdicts)
 		}
 		return take(p.value)
 	})
@@ -153,7 +174,7 @@ func each[T any](ctx context.Context, service *client.Client, options ExtractOpt
 }
 
 // Extract writes the selected verdicts and no others, each with the proof that it is in the tenant's
-// log, and all else that Verify needs. Nothing in an extract proves that it is complete.
+// log, and all else that Verify needs. Unless challenges are named, it has the service sign that none is left out, if that can.
 func Extract(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
 	options.Challenges = distinct(options.Challenges)
 	checkpoint, err := options.Checkpoint, error(nil)
@@ -164,11 +185,22 @@ func Extract(ctx context.Context, service *client.Client, to io.Writer, options 
 		return Extracted{}, err
 	}
 	first := start{Version: exportVersion, Tenant: checkpoint.Head.Tenant, Extract: &options.Selection, Checkpoint: checkpoint.Note}
+	found, err := beginSignedSearch(ctx, service, &options.Selection, checkpoint.Head.Seq)
+	if err != nil {
+		return Extracted{}, err
+	}
+	var last end
+	pages := options.pages(ctx, service, checkpoint.Head.Seq)
+	if found.manifest != "" {
+		pages = pagesOf(ctx, found.next)
+		first.Version = manifestVersion
+		last.Head = checkpoint.Head.Token
+	}
 	if err := writeLine(to, line{Start: &first}); err != nil {
 		return Extracted{}, err
 	}
 	e := &exporter{service: service, file: to, version: first.Version, written: map[any]bool{}}
-	done, err := each(ctx, service, options, &checkpoint.Head, func(ctx context.Context, records []api.Record) (page, error) {
+	done, err := each(ctx, first.Tenant, pages, options.Progress, func(ctx context.Context, records []api.Record) (page, error) {
 		seqs := make([]uint64, len(records))
 		for i := range records {
 			seqs[i] = records[i].Seq
@@ -187,11 +219,13 @@ func Extract(ctx context.Context, service *client.Client, to io.Writer, options 
 	if err != nil {
 		return done, err
 	}
-	keys, err := e.keys(ctx, checkpoint.Head.Token)
+	last.Keys, err = e.keys(ctx, checkpoint.Head.Token)
 	if err != nil {
 		return done, err
 	}
-	return done, writeLine(to, line{End: &end{Keys: keys}})
+	last.Manifest = found.manifest
+	done.Complete = last.Manifest != ""
+	return done, writeLine(to, line{End: &last})
 }
 
 // stillInLog fails if the log has lost an earlier head's verdict, since the proofs that were read meanwhile are then of another tree.
@@ -213,6 +247,9 @@ func stillInLog(ctx context.Context, service *client.Client, earlier *api.Head) 
 type extract struct {
 	Selection
 	head tree.Head
+	// count and digest are of the verdicts so far, as in a manifest.
+	count  uint64
+	digest string
 }
 
 func (v *verification) beginExtract(first *start) error {
@@ -222,7 +259,7 @@ func (v *verification) beginExtract(first *start) error {
 	} else if first.After != 0 || first.Chain != "" || first.Challenge != "" || first.Tree != nil {
 		return errors.New("an extract starts at no place in the log")
 	}
-	v.extract, v.summary.Extract = &extract{*first.Extract, checkpoint.Head}, first.Extract
+	v.extract, v.summary.Extract = &extract{Selection: *first.Extract, head: checkpoint.Head}, first.Extract
 	return nil
 }
 
@@ -231,6 +268,8 @@ func (v *verification) followExtract(next link) error {
 		return fmt.Errorf("verdict %d is repeated or out of order", next.seq)
 	}
 	v.at = next
+	v.extract.count++
+	v.extract.digest = chain.Digest(v.extract.digest, next.chain)
 	return nil
 }
 
@@ -256,8 +295,8 @@ func (x *extract) check(e *entry, l link) error {
 // leaf has a chain of zeros, which is in no log, in place of one that is not a hash.
 func (p place) leaf() tree.Leaf {
 	leaf := tree.Leaf{Seq: p.seq}
-	if chain, err := hex.DecodeString(p.chain); err == nil && len(chain) == len(leaf.Chain) {
-		leaf.Chain = [32]byte(chain)
+	if sum, err := hex.DecodeString(p.chain); err == nil && len(sum) == len(leaf.Chain) {
+		leaf.Chain = [32]byte(sum)
 	}
 	return leaf
 }

@@ -20,6 +20,8 @@ const (
 	chainVersion = 1
 	// exportVersion also gives each verdict's Basis. It has a checkpoint unless it is of one verdict.
 	exportVersion = 3
+	// manifestVersion is only for an extract, which then ends with a manifest and a head.
+	manifestVersion = 4
 )
 
 // line is one line of an export, with exactly one field set. The start comes first and the end
@@ -68,7 +70,9 @@ func (s *start) checkMembers(last *end) error {
 		{"a checkpoint on its first line", !extract && s.Checkpoint != ""},
 		{"a proof of its start", len(s.Proof) > 0 && s.Tree == nil},
 		{"a chain before its verdict", s.Challenge != "" && s.Chain != ""},
-		{"a head or a checkpoint on its last line", extract && last != nil && last.Head+last.Checkpoint != ""},
+		{"a head or a checkpoint on its last line", extract && last != nil && (last.Checkpoint != "" || last.Head != "" && s.Version != manifestVersion)},
+		{"the version of an extract", !extract && s.Version == manifestVersion},
+		{"a manifest", last != nil && last.Manifest != "" && s.Version != manifestVersion},
 	} {
 		if member.stray {
 			return fmt.Errorf("it has %s, which such a file does not have", member.name)
@@ -138,8 +142,10 @@ type end struct {
 	// Head is the token that vouches for the last verdict's chain, and so for every verdict.
 	Head string `json:"head,omitzero"`
 	// Checkpoint is the signed tree that ends with the last verdict.
-	Checkpoint string    `json:"checkpoint,omitzero"`
-	Keys       []api.JWK `json:"keys"`
+	Checkpoint string `json:"checkpoint,omitzero"`
+	// Manifest is the token that vouches for which verdicts an extract has.
+	Manifest string    `json:"manifest,omitzero"`
+	Keys     []api.JWK `json:"keys"`
 }
 
 func gistOf(rec *record.Record) gist {
@@ -172,7 +178,7 @@ func parseLine(text []byte) (l line, err error) {
 	if set != 1 {
 		return l, fmt.Errorf("it holds %d things, and a line of an export holds one", set)
 	}
-	if l.Start != nil && (l.Start.Version < chainVersion || l.Start.Version > exportVersion) {
+	if l.Start != nil && (l.Start.Version < chainVersion || l.Start.Version > manifestVersion) {
 		return l, fmt.Errorf("export format %d is unknown to this version", l.Start.Version)
 	} else if l.Start != nil {
 		return l, l.Start.checkMembers(nil)

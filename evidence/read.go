@@ -21,8 +21,9 @@ func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to tim
 		return "", err
 	}
 	// The ledger's time can go back at a new epoch, so a period is no one range of numbers, and only the service can find its pages.
-	period := ExtractOptions{Selection: Selection{From: from, To: to}}
-	_, err = each(ctx, service, period, head, func(_ context.Context, records []api.Record) (T, error) { return prepare(records) }, take)
+	period := Selection{From: from, To: to}
+	_, err = each(ctx, head.Tenant, period.pages(ctx, service, head.Seq), nil,
+		func(_ context.Context, records []api.Record) (T, error) { return prepare(records) }, take)
 	return head.Tenant, err
 }
 

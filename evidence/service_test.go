@@ -44,6 +44,8 @@ type service struct {
 	leastSeq uint64
 	// careless makes reads ignore the subject.
 	careless bool
+	// released makes it lack the routes that 0.5.1 did.
+	released bool
 	// treeOf, if set, is the log that the tree is made of.
 	treeOf []ledger.Saved
 	// expired is how many of the first verdicts are no longer retained.
@@ -141,6 +143,7 @@ func (s *service) client() *client.Client {
 		return page, err
 	})
 	s.routeProofs(route)
+	s.routeExtracts(route)
 	route("/v1/verdicts/{id}", func(r *http.Request) (any, error) {
 		for _, saved := range s.log[s.expired:] {
 			if saved.ID.String() == r.PathValue("id") {

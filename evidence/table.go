@@ -33,7 +33,7 @@ func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options
 	if _, err := io.WriteString(to, "\uFEFF"+columns+"\n"); err != nil {
 		return Extracted{}, err
 	}
-	return each(ctx, service, options, head, rowsOf, csv.NewWriter(to).WriteAll)
+	return each(ctx, head.Tenant, options.pages(ctx, service, head.Seq), options.Progress, rowsOf, csv.NewWriter(to).WriteAll)
 }
 
 func rowsOf(_ context.Context, records []api.Record) ([][]string, error) {

@@ -33,6 +33,8 @@ type VerifyOptions struct {
 	Kept []string
 	// Proofs, from Link, are for the kept checkpoints that lie outside the export's verdicts, or for any with an extract.
 	Proofs []api.Consistency
+	// Complete refuses an extract that has no manifest, and the export of a single verdict. Anybody can take a manifest out.
+	Complete bool
 	// Lab accepts verdicts from a slowed map.
 	Lab bool
 	// Progress, if set, is told the last sequence number checked.
@@ -59,8 +61,9 @@ type Summary struct {
 	// RestoredAfter lists the verdicts after which the numbers jump: the ledger was restored or forced, or most
 	// of its replicas started at once. Only a kept verdict shows whether any were lost there.
 	RestoredAfter []uint64 `json:"restored_after,omitzero"`
-	// Extract is what an extract says that it selects. Nothing proves that it has all those verdicts.
-	Extract *Selection `json:"extract,omitzero"`
+	// Extract is what an extract says that it selects. Only Complete shows that it has all those verdicts.
+	Extract  *Selection    `json:"extract,omitzero"`
+	Complete *Completeness `json:"complete,omitzero"`
 	// Size and Root are those of the export's checkpoint, if it has one.
 	Size uint64 `json:"size,omitzero"`
 	Root string `json:"root,omitzero"`

@@ -59,6 +59,12 @@ func (v *verification) finish() error {
 		}
 	}
 	own, err := v.checkCheckpoint()
+	if err == nil {
+		err = v.checkManifest()
+	}
+	if err == nil && v.Complete && v.summary.Complete == nil && v.summary.CompleteAt.IsZero() {
+		err = errors.New("nothing in it shows that it is complete: ask for a new extract")
+	}
 	v.summary.Last, v.met[v.start.After] = v.at.seq, judged{link: link{place: place{v.start.After, v.start.Chain}}}
 	for i := 0; i < len(v.Kept) && err == nil; i++ {
 		if kept := v.Kept[i]; tree.IsCheckpoint(kept) {

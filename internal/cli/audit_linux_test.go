@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/protocol/signed"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
@@ -65,7 +67,12 @@ func (a auditor) extractsAndProofs() {
 	assert.Contains(t, a.run(0, "verify tuesday.jsonl --after 2 --kept monday.jsonl --kept monday.checkpoint"+key), "one history")
 
 	assert.Contains(t, a.run(0, "audit export alice.jsonl --subject alice --region US-CO --from 2020-01-01 --to 2999-01-01"), "holds 2 of")
-	assert.Contains(t, a.run(0, "verify alice.jsonl"+key), "cannot prove that it is complete")
+	assert.Contains(t, a.run(0, "verify alice.jsonl --complete"+key), "no others match, up to verdict 5")
+	extract, err := os.ReadFile(filepath.Join(a.dir, "alice.jsonl"))
+	require.NoError(t, err)
+	lines := slices.Collect(strings.Lines(string(extract)))
+	a.write("cut.jsonl", strings.Join(slices.Delete(lines, len(lines)-2, len(lines)-1), ""))
+	assert.Contains(t, a.run(3, "verify cut.jsonl"+key), "signed that 2 match")
 	assert.Contains(t, a.run(3, "verify alice.jsonl --kept monday.jsonl"+key), "audit prove")
 	a.write("proof.json", a.run(0, "audit prove monday.checkpoint alice.jsonl"))
 	a.run(0, "verify alice.jsonl --kept monday.jsonl --proof proof.json"+key)
@@ -81,6 +88,27 @@ func (a auditor) extractsAndProofs() {
 	assert.Contains(t, a.run(1, "audit export monday.jsonl --subject alice"), "needs a new file")
 	a.run(1, "audit export never.csv --from 2021-01-01 --to 2020-01-01")
 	assert.NoFileExists(t, filepath.Join(a.dir, "never.csv"))
+
+	// An erasure cannot hide a verdict unseen, even in the middle of a search.
+	auditor := a.As(a.APIKeys[sandbox.Tenant])
+	page, err := auditor.BeginExtract(t.Context(), api.AuditQuery{Subject: "alice"}, 5)
+	require.NoError(t, err)
+	page, err = auditor.ContinueExtract(t.Context(), page.Manifest, 1)
+	require.NoError(t, err)
+	eraser, err := a.Admin().CreateAPIKey(t.Context(), api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeErase}})
+	require.NoError(t, err)
+	require.NoError(t, a.As(eraser.Secret).Do(t.Context(), "POST", "/v1/audit/erasures", api.NewErasure{Subject: "alice"}, nil))
+	_, err = auditor.ContinueExtract(t.Context(), page.Manifest[:strings.LastIndex(page.Manifest, ".")+1]+strings.Repeat("A", 86), 9)
+	require.ErrorContains(t, err, "manifest must be")
+	page, err = auditor.ContinueExtract(t.Context(), page.Manifest, 9)
+	require.NoError(t, err)
+	manifest, _, err := signed.Peek[api.ManifestClaims](page.Manifest)
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{1, 5}, []uint64{manifest.Count, manifest.Erased})
+	a.run(0, "audit export erased.jsonl --subject alice")
+	assert.Contains(t, a.run(0, "verify erased.jsonl"+key), "EXCEPT any up to verdict 5: the tenant erased this subject")
+	a.run(0, "audit export bob.jsonl --subject bob")
+	assert.NotContains(t, a.run(0, "verify bob.jsonl"+key), "EXCEPT")
 }
 
 func (a auditor) changes() {

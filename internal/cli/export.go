@@ -26,8 +26,8 @@ regions that they need, and a signed checkpoint. Run it again to finish an inter
 export, or to add the verdicts saved since.
 
 With --subject, --region, --context, --from or --to it writes an extract, to a new file: only
-those verdicts, each with the proof that it is in the log.
-` + incomplete,
+those verdicts, each with the proof that it is in the log, and the service's signed word
+that no others match.`,
 		Example: `  regioncheck audit export history.jsonl
   regioncheck audit export 2027.jsonl --after 12800000000
   regioncheck audit export wager.jsonl --challenge 01a2b3c4d5e6f708192a3b4c5d6e7f8091a2b3c4d5e6f708

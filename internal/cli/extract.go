@@ -16,7 +16,7 @@ import (
 	"regioncheck/evidence"
 )
 
-const incomplete = "An extract cannot prove that it is complete: only an export of the whole log can."
+const incomplete = "This extract has no manifest, so it cannot prove that it is complete: verdicts may have been taken out."
 
 // selectors are the flags that make an export an extract.
 var selectors = []string{"subject", "region", "context", "from", "to"}
@@ -40,6 +40,9 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 	})
 	if err != nil {
 		return err
+	}
+	if done.Complete {
+		caveat = "The service signed that its search found no others. Check that with 'regioncheck verify --complete'."
 	}
 	if done.Verdicts == 0 {
 		caveat = "Subjects, regions and contexts must match exactly, capitals included, and a date is in UTC."

@@ -28,7 +28,7 @@ With - the export is read from standard input. The exit code is 3 if it does not
 		Example: `  regioncheck verify history.jsonl --key ed25519:6kzD…
   regioncheck verify history.jsonl --key ed25519:6kzD… --kept verdict.json
   regioncheck verify tuesday.jsonl --key ed25519:6kzD… --after 812 --kept monday.jsonl
-  regioncheck verify alice.jsonl --key ed25519:6kzD… --kept monday.jsonl --proof proof.json`,
+  regioncheck verify alice.jsonl --key ed25519:6kzD… --complete --kept monday.jsonl --proof proof.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			for _, file := range keptFiles {
@@ -52,6 +52,7 @@ With - the export is read from standard input. The exit code is 3 if it does not
 	flags.StringArrayVar(&keptFiles, "kept", nil, "file with another export, a checkpoint, a verdict or a head, that this one must agree with; may be repeated")
 	flags.StringArrayVar(&proofFiles, "proof", nil, "file from 'regioncheck audit prove' that links it to a kept one; may be repeated")
 	flags.Uint64Var(&options.After, "after", 0, "accept an export that starts after this sequence number")
+	flags.BoolVar(&options.Complete, "complete", false, "refuse an extract unless the service signed that it lacks nothing")
 	flags.BoolVar(&options.Lab, "lab", false, "accept verdicts from a lab's slowed map")
 	needFlags(command, "key")
 	return command
@@ -129,13 +130,31 @@ func writeSummary(w io.Writer, summary *evidence.Summary) {
 	for _, seq := range summary.RestoredAfter {
 		fmt.Fprintf(w, "The numbers jump after verdict %d, where the ledger was restored, forced or restarted. Only --kept shows whether any were lost.\n", seq)
 	}
-	if summary.Extract != nil {
+	if summary.Complete != nil {
+		writeCompleteness(w, summary.Complete, summary.Extract)
+	} else if summary.Extract != nil {
 		fmt.Fprintln(w, "Each is in the tenant's log.", incomplete)
 	} else if !summary.CompleteAt.IsZero() {
 		fmt.Fprintln(w, "The service signed that the log ended there at", summary.CompleteAt.Format(time.RFC3339))
 	}
 	if summary.Root != "" {
 		fmt.Fprintf(w, "Its checkpoint is of %d verdicts, with the root %s\n", summary.Size, summary.Root)
+	}
+}
+
+func writeCompleteness(w io.Writer, c *evidence.Completeness, selected *evidence.Selection) {
+	fmt.Fprintf(w, "Each is in the tenant's log. The service signed that no others match, up to verdict %d, where the log ended at %s.\n",
+		c.UpTo, c.At.Format(time.RFC3339))
+	fmt.Fprintln(w, "That is its operator's word, and not the tenant's. Only an export of the whole log can check it.")
+	if c.Expired > selected.After {
+		fmt.Fprintf(w, "EXCEPT any up to verdict %d, which had passed the tenant's retention period.\n", c.Expired)
+	}
+	switch {
+	case c.Erased <= selected.After:
+	case selected.Subject != "":
+		fmt.Fprintf(w, "EXCEPT any up to verdict %d: the tenant erased this subject.\n", c.Erased)
+	default:
+		fmt.Fprintf(w, "EXCEPT any up to verdict %d whose subjects the tenant erased.\n", c.Erased)
 	}
 }
 

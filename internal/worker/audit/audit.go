@@ -45,6 +45,8 @@ func Mount(router *web.Router, config Config) {
 	router.JSON("GET /v1/verdicts/{challenge}", api.ScopeAudit, s.find)
 	router.Stream("GET /v1/audit", api.ScopeAudit, s.paged(s.verdicts))
 	router.Stream("GET /v1/audit/records", api.ScopeAudit, s.paged(s.records))
+	router.JSON("GET /v1/audit/extract", api.ScopeAudit, s.beginExtract)
+	router.Stream("GET /v1/audit/extract/next", api.ScopeAudit, s.continueExtract)
 	router.Stream("GET /v1/feed", api.ScopeFeed, s.feed)
 	router.JSON("GET /v1/feed/verdicts/{challenge}", api.ScopeFeed, s.findInFeed)
 	router.JSON("GET /v1/audit/head", api.ScopeAudit, s.head)

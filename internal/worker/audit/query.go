@@ -71,12 +71,14 @@ func number(text string, least, most uint64) (uint64, error) {
 	return n, nil
 }
 
-// instant returns the first whole millisecond that is not before the time. It is never 0, which
+// firstMs returns the first whole millisecond that is not before the time. It is never 0, which
 // the ledger takes as no limit.
+func firstMs(t time.Time) int64 { return max(t.Add(time.Millisecond-1).UnixMilli(), 1) }
+
 func instant(text string) (int64, error) {
 	t, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		return 0, errors.New("it must be a time such as 2027-01-31T18:00:00Z, with any + written as %2B")
 	}
-	return max(t.Add(time.Millisecond-1).UnixMilli(), 1), nil
+	return firstMs(t), nil
 }

@@ -1,0 +1,90 @@
+package evidence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/protocol/signed"
+)
+
+// Completeness is the service's signed word that an extract has every verdict that it selects. So whoever made or
+// passed on the file has left none out. The service itself could have, which only an export of the whole log shows.
+type Completeness struct {
+	// UpTo is the verdict at which the log ended at the time At.
+	UpTo uint64    `json:"up_to"`
+	At   time.Time `json:"at"`
+	// Verdicts up to Expired may be missing because of the tenant's retention period, and up to Erased because of an erasure.
+	Expired uint64 `json:"expired,omitzero"`
+	Erased  uint64 `json:"erased,omitzero"`
+}
+
+// A signedSearch reads the pages of an extract, and keeps the manifest of those so far.
+type signedSearch struct {
+	service  *client.Client
+	manifest string
+}
+
+// beginSignedSearch returns one with no manifest if the service signs none, or if the selection names its challenges.
+func beginSignedSearch(ctx context.Context, service *client.Client, s *Selection, last uint64) (*signedSearch, error) {
+	if len(s.Challenges) > 0 {
+		return new(signedSearch), nil
+	}
+	page, err := patiently(ctx, func(ctx context.Context) (*api.ExtractPage, error) { return service.BeginExtract(ctx, s.query(), last) })
+	if noSuchRoute(err) {
+		return new(signedSearch), nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &signedSearch{service, page.Manifest}, nil
+}
+
+// noSuchRoute is for a route that finds nothing only at a service of an earlier release.
+func noSuchRoute(err error) bool {
+	problem, refused := errors.AsType[*api.Problem](err)
+	return refused && problem.Code == api.CodeNotFound
+}
+
+func (s *signedSearch) next(ctx context.Context, limit int) (*api.RecordPage, error) {
+	page, err := s.service.ContinueExtract(ctx, s.manifest, limit)
+	if err != nil {
+		return nil, err
+	}
+	s.manifest = page.Manifest
+	return &api.RecordPage{Records: page.Records, More: page.More}, nil
+}
+
+// checkManifest holds an extract to what the service found.
+func (v *verification) checkManifest() error {
+	if v.start.Version != manifestVersion {
+		return nil
+	}
+	m, err := signed.Open[api.ManifestClaims](v.end.Manifest, v.end.Keys, api.ManifestType)
+	if err != nil {
+		return fmt.Errorf("the manifest: %w", err)
+	}
+	head, err := signed.Open[api.HeadClaims](v.end.Head, v.end.Keys, api.HeadType)
+	if err != nil {
+		return fmt.Errorf("the head: %w", err)
+	}
+	switch x := v.extract; {
+	case m.Tenant != v.start.Tenant || m.Size != x.head.Size || m.Root != x.head.Root.String():
+		return errors.New("the manifest was signed for another checkpoint")
+	case head.Tenant != m.Tenant || head.Seq != m.UpTo:
+		return errors.New("the manifest does not end at the signed head")
+	case m.Subject != x.Subject || m.Region != x.Region || m.Context != x.Context || m.After != x.After,
+		!m.From.Equal(x.From) || !m.To.Equal(x.To) || len(x.Challenges) > 0:
+		return errors.New("the manifest was signed for another selection")
+	case !m.Complete:
+		return fmt.Errorf("the search was stopped at verdict %d of %d", m.Next, m.UpTo)
+	case m.Count != x.count:
+		return fmt.Errorf("the extract has %d verdicts, and the service signed that %d match", x.count, m.Count)
+	case m.Digest != x.digest:
+		return errors.New("the verdicts are not those that the manifest was signed for")
+	}
+	v.summary.Complete = &Completeness{UpTo: m.UpTo, At: time.UnixMilli(head.ReadMs).UTC(), Expired: m.Expired, Erased: m.Erased}
+	return nil
+}
