@@ -130,11 +130,12 @@ func writeSummary(w io.Writer, summary *evidence.Summary) {
 	for _, seq := range summary.RestoredAfter {
 		fmt.Fprintf(w, "The numbers jump after verdict %d, where the ledger was restored, forced or restarted. Only --kept shows whether any were lost.\n", seq)
 	}
-	if summary.Complete != nil {
+	switch {
+	case summary.Complete != nil:
 		writeCompleteness(w, summary.Complete, summary.Extract)
-	} else if summary.Extract != nil {
+	case summary.Extract != nil:
 		fmt.Fprintln(w, "Each is in the tenant's log.", incomplete)
-	} else if !summary.CompleteAt.IsZero() {
+	case !summary.CompleteAt.IsZero():
 		fmt.Fprintln(w, "The service signed that the log ended there at", summary.CompleteAt.Format(time.RFC3339))
 	}
 	if summary.Root != "" {
