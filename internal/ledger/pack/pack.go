@@ -11,8 +11,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -54,8 +56,9 @@ type Info struct {
 	Sum [32]byte
 	// Bytes is its size when it was made.
 	Bytes uint64
-	// Spans has one for each tenant.
-	Spans []Span
+	// Spans has one for each tenant. If Member is set they are its whole group's, in the order of their names.
+	Spans  []Span
+	Member *Member
 	// The challenges were issued between these times.
 	FirstIssuedMs, LastIssuedMs uint64
 }
@@ -70,18 +73,53 @@ func (info *Info) MayHold(id wire.ChallengeID) bool {
 	return info.FirstIssuedMs <= issued(id) && issued(id) <= info.LastIssuedMs
 }
 
-// AppendInfo appends an encoding of info.
-func AppendInfo(b []byte, info Info) []byte {
-	b = codec.AppendUvarints(append(b, info.Sum[:]...), info.Bytes, info.FirstIssuedMs, info.LastIssuedMs)
-	return codec.AppendList(b, info.Spans, appendSpan)
+// AppendInfos appends an encoding of a list of packs. A member has no spans of its own, and the first of a group has the group's.
+func AppendInfos(b []byte, packs []Info) []byte {
+	var previous Info
+	return codec.AppendList(b, packs, func(b []byte, info Info) []byte {
+		spans := info.Spans
+		if sameGroup(&previous, &info) {
+			spans = nil
+		}
+		previous = info
+		b = codec.AppendUvarints(append(b, info.Sum[:]...), info.Bytes, info.FirstIssuedMs, info.LastIssuedMs)
+		if m := info.Member; m != nil {
+			b = codec.AppendUvarints(b, 0, uint64(m.History), m.Verdicts, uint64(m.LeastMs), uint64(m.MostMs), m.numbers)
+		}
+		return codec.AppendList(b, spans, appendSpan)
+	})
 }
 
-// ReadInfo reads what AppendInfo wrote.
-func ReadInfo(r *codec.Reader) (info Info) {
-	r.Fill(info.Sum[:])
-	info.Bytes, info.FirstIssuedMs, info.LastIssuedMs = r.Uvarint(), r.Uvarint(), r.Uvarint()
-	info.Spans = codec.List(r, func() Span { return readSpan(r) })
-	return info
+// ReadInfos reads what AppendInfos wrote.
+func ReadInfos(r *codec.Reader) []Info {
+	names := map[string]string{} // so that each is in memory once
+	spans := func() []Span {
+		return slices.Clone(codec.List(r, func() Span { // A clone has no room to spare.
+			s := readSpan(r)
+			if name, known := names[s.Tenant]; known {
+				s.Tenant = name
+			} else {
+				names[s.Tenant] = s.Tenant
+			}
+			return s
+		}))
+	}
+	var shared []Span
+	return codec.List(r, func() (info Info) {
+		r.Fill(info.Sum[:])
+		info.Bytes, info.FirstIssuedMs, info.LastIssuedMs = r.Uvarint(), r.Uvarint(), r.Uvarint()
+		info.Spans = spans()
+		if len(info.Spans) > 0 {
+			return info
+		}
+		info.Member = &Member{entry.History(r.Uvarint()), r.Uvarint(), int64(r.Uvarint()), int64(r.Uvarint()), r.Uvarint()}
+		if begun := spans(); len(begun) > 0 {
+			shared = begun
+		}
+		r.Require(len(shared) > 0)
+		info.Spans = shared
+		return info
+	})
 }
 
 // A Block is the least that can be read of a pack.

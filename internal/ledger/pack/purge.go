@@ -30,8 +30,23 @@ func concerns(r *entry.Removal, s Span) bool {
 // Concerns reports whether the pack is worth opening.
 func (p Purge) Concerns(info *Info) bool {
 	return slices.ContainsFunc(p.Due, func(r entry.Removal) bool {
-		return slices.ContainsFunc(info.Spans, func(s Span) bool { return concerns(&r, s) })
+		span, found := info.SpanOf(r.Tenant)
+		return found && concerns(&r, span)
 	})
+}
+
+// LastRevIn returns the revision of the last removal that is due and concerns a pack's own verdicts, or 0.
+func (p Purge) LastRevIn(r *Reader) (rev uint64) {
+	spans := map[string]Span{}
+	for _, s := range r.Spans() {
+		spans[s.Tenant] = s
+	}
+	for i := range p.Due {
+		if due := &p.Due[i]; concerns(due, spans[due.Tenant]) {
+			rev = max(rev, due.Rev)
+		}
+	}
+	return rev
 }
 
 // drops reports whether a block is to go. A tenant's blocks go together, as proofs need the hashes of all of them.

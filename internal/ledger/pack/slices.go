@@ -146,11 +146,7 @@ func (r *Reader) Sliced() bool { return r.sliced != nil }
 
 // large reports whether a pack is sliced, if any is. A jump in the numbers counts as verdicts.
 func (f Folder) large(info *Info) bool {
-	var verdicts uint64
-	for _, s := range info.Spans {
-		verdicts += s.Last - s.First + 1
-	}
-	return verdicts >= cmp.Or(f.LeastSliced, leastSliced)
+	return info.numbers() >= cmp.Or(f.LeastSliced, leastSliced)
 }
 
 // eachSlice visits the slices that a whole pack makes, and all of its blocks before any of its pages.

@@ -15,13 +15,13 @@ func (f Folder) PurgeStray(ctx context.Context, info Info, p Purge) error {
 	f.Removals = nil // A lost history may have had other expiries.
 	f.strays = true
 	var purged bytes.Buffer
+	var expired bool
 	err := f.UseArchived(ctx, &info, func(r *Reader) error {
 		purged.Reset()
-		info.Spans = nil
-		for _, block := range r.blocks {
-			info.Spans = append(info.Spans, block.Span)
-		}
-		if p.Expired(info.Spans...) {
+		info.Spans = r.Spans()
+		// A member is only emptied, since the replica that names it keeps it for as long as its group.
+		expired = p.Expired(info.Spans...) && !r.hasHeads()
+		if expired {
 			return nil
 		} else if r.Sliced() {
 			return p.PurgeSlices(r)
@@ -35,7 +35,7 @@ func (f Folder) PurgeStray(ctx context.Context, info Info, p Purge) error {
 	case errors.Is(err, fs.ErrNotExist):
 		err = f.requireGone(ctx, &info)
 	case err != nil:
-	case p.Expired(info.Spans...):
+	case expired:
 		err = f.Discard(ctx, &info)
 	default:
 		if err = f.replace(ctx, &info, purged.Bytes(), p); err == nil {

@@ -49,11 +49,7 @@ func (w *Writer) endBlock() {
 		span.extend(Span{Last: v.Seq, LeastMs: v.TimeMs, MostMs: v.TimeMs})
 		w.info.FirstIssuedMs, w.info.LastIssuedMs = min(w.info.FirstIssuedMs, issued(v.ID)), max(w.info.LastIssuedMs, issued(v.ID))
 	}
-	if n := len(w.info.Spans); n > 0 && w.info.Spans[n-1].Tenant == span.Tenant {
-		w.info.Spans[n-1].extend(span)
-	} else {
-		w.info.Spans = append(w.info.Spans, span)
-	}
+	w.info.Spans = appendOrExtend(w.info.Spans, span)
 	number, verdicts := len(w.dir.blocks), w.pending
 	w.dir.blocks = append(w.dir.blocks, Block{Span: span, count: len(verdicts), before: w.before, chain: last.Chain})
 	w.start(func(polite courtesy) func() error {

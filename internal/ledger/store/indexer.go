@@ -103,6 +103,7 @@ func (x *Indexer) step(ctx context.Context, snap *Snapshot) (bool, error) {
 		return true, x.put(settings, entry.Cond{Key: searchKind + "/"})
 	}
 	known := x.Purger.knownPacks()
+	known.narrow(ctx, x.Purger)
 	for _, segment := range view.Segments[search.Ready] {
 		if len(known.current(segment)) < len(segment.Packs) {
 			return true, x.merge(ctx, known, []*search.Segment{segment})

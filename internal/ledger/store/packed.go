@@ -96,12 +96,25 @@ func (r *reader) inOrder(n int) func(yield func(int) bool) {
 
 // wants reports whether some of a span is still to be read, and within the query's times.
 func (r *reader) wants(span pack.Span) bool {
-	if q := &r.query; span.Tenant != q.Tenant || span.Last <= r.expired || q.FromMs != 0 && span.MostMs < q.FromMs || q.ToMs != 0 && span.LeastMs >= q.ToMs {
+	if span.Tenant != r.query.Tenant || span.Last <= r.expired || !r.wantsTimes(span.LeastMs, span.MostMs) {
 		return false
 	} else if !r.back {
 		return span.Last > r.page.Next
 	}
 	return span.First < r.page.Next
+}
+
+func (r *reader) wantsTimes(leastMs, mostMs int64) bool {
+	return (r.query.FromMs == 0 || mostMs >= r.query.FromMs) && (r.query.ToMs == 0 || leastMs < r.query.ToMs)
+}
+
+// nextIn returns the first number of a span that is still to be read, in the reader's direction, if there is one.
+func (r *reader) nextIn(span pack.Span) (uint64, bool) {
+	seq := max(r.page.Next+1, span.First)
+	if r.back {
+		seq = min(r.page.Next-1, span.Last)
+	}
+	return seq, r.wants(span) && seq > r.expired
 }
 
 // pass notes that a span has been dealt with, unless the page ended in it.
@@ -130,25 +143,72 @@ func (r *reader) readPacks(snap *Snapshot) error {
 	if err != nil {
 		return err
 	}
+	var start, end int
 	for i := range r.inOrder(len(snap.Packs)) {
-		info := &snap.Packs[i]
-		at := slices.IndexFunc(info.Spans, r.wants)
-		if at < 0 || !r.afford(0) {
+		if start <= i && i < end {
 			continue
 		}
-		l, err := f.lead(i)
-		if err == nil && (!l.indexed() || len(l.blocks) > 0) {
-			r.cost += packCost
-			err = r.usePack(info, func(p *pack.Reader) error { return r.readPack(p, f, l) })
+		start, end = pack.GroupAt(snap.Packs, i)
+		if span, _ := snap.Packs[i].SpanOf(r.query.Tenant); r.wants(span) && r.afford(0) {
+			if err := f.readGroup(start, snap.Packs[start:end], span); err != nil {
+				return err
+			}
+			r.pass(span)
 		}
-		if err != nil {
-			return err
-		}
-		r.pass(info.Spans[at])
 	}
 	if !r.back && !r.page.More {
 		r.page.Next = snap.heads[r.query.Tenant].seq
 	}
+	return nil
+}
+
+// readGroup goes through a span in a group that starts at a place in the snapshot. The page ends in it only after a
+// member has moved the reader on, since the next page could not tell which members were skipped.
+func (f *finder) readGroup(start int, group []pack.Info, span pack.Span) error {
+	from := -1 // the member that has the next number, once that has been looked for
+	skipped := func(i int) bool { return from >= 0 && i != from && i < from != f.back }
+	began := f.page.Next
+	resumed := span.First <= began && began <= span.Last
+	for i := range f.inOrder(len(group)) {
+		info := &group[i]
+		if skipped(i) || info.Member != nil && !f.wantsTimes(info.Member.LeastMs, info.Member.MostMs) {
+			continue
+		}
+		seq, more := f.nextIn(span)
+		if !more || f.page.Next != began && !f.afford(0) {
+			return nil
+		}
+		l, err := f.lead(start + i)
+		if err != nil {
+			return err
+		} else if l.indexed() && len(l.blocks) == 0 {
+			continue
+		}
+		if !l.indexed() || resumed && from < 0 { // Otherwise the search index has found the member.
+			if from, err = f.locate(group, span, seq); err != nil {
+				return err
+			} else if skipped(i) {
+				continue
+			}
+		}
+		if err := f.readMember(info, span, l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *finder) readMember(info *pack.Info, span pack.Span, l lead) error {
+	own, err := f.extent(info, span)
+	span.First, span.Last = own.First, own.Last
+	if err != nil || !f.wants(span) {
+		return err
+	}
+	f.cost += packCost
+	if err := f.usePack(info, func(p *pack.Reader) error { return f.readPack(p, f, l) }); err != nil {
+		return err
+	}
+	f.pass(span)
 	return nil
 }
 

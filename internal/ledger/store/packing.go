@@ -86,8 +86,9 @@ func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot) error {
 	}
 	snap.open = slices.DeleteFunc(snap.open, func(p openPart) bool { return p.expiresMs < snap.TimeMs })
 	var open openRows
+	before := snap.Verdicts
 	info, err := s.packs.Save(ctx, func(to io.Writer) (pack.Info, error) {
-		w, before := pack.NewWriter(ctx, to), snap.Verdicts
+		w := pack.NewWriter(ctx, to)
 		for _, tenant := range tenants {
 			if err := s.packTenant(ctx, snap, tenant, w, &open); err != nil {
 				return pack.Info{}, err
@@ -96,12 +97,18 @@ func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot) error {
 		if snap.Verdicts == before {
 			return pack.Info{}, errNoVerdicts
 		}
+		if snap.groupsPacks() {
+			w.SetHeads(snap.lastNumbers())
+		}
 		return w.Close()
 	})
 	if errors.Is(err, errNoVerdicts) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if snap.groupsPacks() {
+		info.Join(s.groupFor(snap, &info, before), snap.History, snap.Verdicts)
 	}
 	snap.Packs = append(snap.Packs, info)
 	return open.giveTo(snap, partsIn(s.opts.FS, s.opts.Dir))

@@ -39,7 +39,8 @@ type Purger struct {
 	rewriting         *semaphore.Weighted
 	looks, claimLooks looks
 	// clean has the revision that each pack's file is known to be purged to.
-	clean sync.Map
+	clean   sync.Map
+	members atomic.Pointer[expiredMembers]
 
 	blanked uint64
 	// interrupted is a pass that the archive's failure has stopped.
@@ -136,9 +137,11 @@ func (p *Purger) Purge(ctx context.Context) error {
 		return nil
 	}
 	next := &pass{Purger: p, snap: snap, rev: rev, adopted: adopted, discarded: map[[32]byte]bool{}}
-	for _, info := range snap.Packs {
-		if p.expired(info) {
-			next.discarded[info.Sum] = true
+	for start, end := range pack.Groups(snap.Packs) {
+		if p.expired(snap.Packs[start]) {
+			for _, info := range snap.Packs[start:end] {
+				next.discarded[info.Sum] = true
+			}
 		}
 	}
 	if _, latest := p.follow(); latest != rev { // Some of those may have expired only by a later removal.
@@ -182,7 +185,12 @@ func (p *pass) finish(ctx context.Context, onDisk error) error {
 	return err
 }
 
-func (p *Purger) expired(info pack.Info) bool { return p.removals.Expired(info.Spans...) }
+// expired reports whether a pack is to be deleted. A member's group may have grown since the caller got its spans.
+func (p *Purger) expired(info pack.Info) bool {
+	return p.removals.Expired(info.Spans...) && (info.Member == nil || !slices.ContainsFunc(p.store.Snapshot().Packs, func(now pack.Info) bool {
+		return now.Sum == info.Sum && !p.removals.Expired(now.Spans...)
+	}))
+}
 
 func (p *pass) purgeLogAndIndex(ctx context.Context) error {
 	if p.blanked == p.rev {

@@ -63,6 +63,7 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 		return err
 	}
 	known := p.knownIn(snap, p.rev)
+	known.narrow(ctx, p.Purger)
 	view, failure := p.purgeIndexed(ctx, known)
 	if failure == nil {
 		failure = p.settleIndex(ctx, known, view)
@@ -84,7 +85,7 @@ func (p *pass) purgeUnindexed(ctx context.Context, known knownPacks, view *searc
 	for i := range p.snap.Packs {
 		info := &p.snap.Packs[i]
 		_, covered := view.Cover(info.Sum)
-		if !p.believed || !covered || i >= p.snap.Archived || p.discarded[info.Sum] || (pack.Purge{Due: known.expiries}).Concerns(info) {
+		if !p.believed || !covered || i >= p.snap.Archived || p.discarded[info.Sum] || known.concerned(i, known.expiries) {
 			visits = append(visits, p.visitNamed(i))
 		}
 	}

@@ -30,6 +30,8 @@ type knownPacks struct {
 	history  entry.History
 	places   map[[32]byte]int
 	expiries []entry.Removal
+	// members is set by narrow.
+	members *expiredMembers
 }
 
 func (p *Purger) knownPacks() knownPacks { return p.knownIn(p.follow()) }
@@ -50,7 +52,18 @@ func (p *Purger) knownIn(snap *Snapshot, rev uint64) knownPacks {
 // outdated reports whether verdicts of a pack have expired since a segment was made. Another history's revisions say nothing of that.
 func (k knownPacks) outdated(s *search.Segment, at int) bool {
 	later := slices.IndexFunc(k.expiries, func(r entry.Removal) bool { return r.Rev > s.ExpiredRev || s.History != k.history })
-	return later >= 0 && pack.Purge{Due: k.expiries[later:]}.Concerns(&k.snap.Packs[at])
+	return later >= 0 && k.concerned(at, k.expiries[later:])
+}
+
+// concerned reports whether any of the latest expiries may cover verdicts of a pack.
+func (k knownPacks) concerned(at int, latest []entry.Removal) bool {
+	info := &k.snap.Packs[at]
+	if k.members != nil && len(latest) > 0 {
+		if rev, known := k.members.lastRev.Load(info.Sum); known {
+			return rev.(uint64) >= latest[0].Rev
+		}
+	}
+	return pack.Purge{Due: latest}.Concerns(info)
 }
 
 // current returns those of a segment's packs that the snapshot has, and that are not outdated.
@@ -164,7 +177,8 @@ func (p *pass) purgeSegment(ctx context.Context, known knownPacks, secret *searc
 // erased reports whether an entry's block, which has been purged, has no verdict of the subject left. It reads the block only if the erasures end within the pack.
 func (p *pass) erased(ctx context.Context, secret *search.Secret, info *pack.Info, e search.Entry, erasures []entry.Removal) (gone bool, err error) {
 	if p.expired(*info) || slices.ContainsFunc(erasures, func(r entry.Removal) bool {
-		return !slices.ContainsFunc(info.Spans, func(s pack.Span) bool { return s.Tenant == r.Tenant && s.Last > r.UpTo })
+		span, _ := info.SpanOf(r.Tenant)
+		return span.Last <= r.UpTo
 	}) {
 		return true, nil
 	}

@@ -37,7 +37,12 @@ func secretOf(id wire.ChallengeID) []byte { return fmt.Appendf(nil, "secret %x."
 // newPurgedPast makes a removal at each of the given places, and ends with time for their cut.
 func newPurgedPast(t *testing.T, seed uint64, length int, places ...int) *purgedPast {
 	t.Helper()
-	p := &purgedPast{newPast(seed, length), map[string][]pack.Verdict{}, map[wire.ChallengeID]bool{}, map[string]entry.Removal{}}
+	return withRemovals(t, newPast(seed, length), seed, places...)
+}
+
+func withRemovals(t *testing.T, before *past, seed uint64, places ...int) *purgedPast {
+	t.Helper()
+	p := &purgedPast{before, map[string][]pack.Verdict{}, map[wire.ChallengeID]bool{}, map[string]entry.Removal{}}
 	whole, random := newFixture(t), rand.New(rand.NewPCG(seed, 4))
 	for i, e := range p.entries {
 		command, _ := entry.DecodeCommand(e.GetData())
@@ -60,7 +65,7 @@ func newPurgedPast(t *testing.T, seed uint64, length int, places ...int) *purged
 			}
 		}
 	}
-	last := p.entries[length-1]
+	last := p.entries[len(p.entries)-1]
 	for n := range uint64(4) {
 		data := saves(whole.Applied().TimeMs + int64(n+1)*removalGapMs).Append(nil)
 		p.entries = append(p.entries, &raftpb.Entry{Term: last.Term, Index: new(last.GetIndex() + n + 1), Data: data})

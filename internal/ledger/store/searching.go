@@ -154,8 +154,9 @@ func (f *finder) segmentsFrom(at int) (segments []*search.Segment) {
 	}
 	for ; at >= 0 && at < f.snap.Archived && len(segments) < most; at += step {
 		info := &f.snap.Packs[at]
+		span, _ := info.SpanOf(f.query.Tenant)
 		cover, covered := f.view.Cover(info.Sum)
-		if _, asked := f.found[cover.Segment]; covered && !asked && !slices.Contains(segments, cover.Segment) && slices.ContainsFunc(info.Spans, f.wants) {
+		if _, asked := f.found[cover.Segment]; covered && !asked && !slices.Contains(segments, cover.Segment) && f.wants(span) {
 			segments = append(segments, cover.Segment)
 		}
 	}

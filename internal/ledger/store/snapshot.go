@@ -95,7 +95,7 @@ func (snap *Snapshot) Write(disk vfs.FS, dir string) error {
 		return err
 	}
 	b := appendPlace(codec.AppendBytes([]byte{byte(max(snap.Version, version.V1) + snapshotVersionOffset)}, snap.encode()), snap.Start)
-	b = codec.AppendUvarints(codec.AppendList(b, snap.Packs, pack.AppendInfo), uint64(snap.Archived), snap.Purged, uint64(snap.removalCutMs))
+	b = codec.AppendUvarints(pack.AppendInfos(b, snap.Packs), uint64(snap.Archived), snap.Purged, uint64(snap.removalCutMs))
 	b = codec.AppendList(b, snap.terms, func(b []byte, r termRun) []byte {
 		return codec.AppendUvarints(b, r.term, r.first, uint64(r.leastMs), uint64(r.mostMs))
 	})
@@ -137,7 +137,7 @@ func decodeSnapshot(b []byte, from Source) (*Snapshot, error) {
 	r := codec.NewReader(b[1:end])
 	applied, err := decodeApplied(r.Bytes())
 	snap := &Snapshot{Applied: applied, Start: readPlace(&r), heads: map[string]head{}, from: from}
-	snap.Packs = codec.List(&r, func() pack.Info { return pack.ReadInfo(&r) })
+	snap.Packs = pack.ReadInfos(&r)
 	archived := r.Uvarint()
 	r.Require(archived <= uint64(len(snap.Packs)))
 	snap.Archived, snap.Purged, snap.removalCutMs = int(archived), r.Uvarint(), int64(r.Uvarint())

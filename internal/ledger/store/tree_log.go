@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/protocol/tree"
 )
@@ -27,12 +25,23 @@ func (l *treeLog) overlaps(span pack.Span, first, last uint64) bool {
 }
 
 func (l *treeLog) usePackOf(seq uint64, use func(*pack.Reader) error) error {
-	for i := range l.snap.Packs {
-		if info := &l.snap.Packs[i]; slices.ContainsFunc(info.Spans, func(span pack.Span) bool {
-			return l.overlaps(span, seq, seq) && !l.store.removals.Expired(span)
-		}) {
+	for start, end := range pack.Groups(l.snap.Packs) {
+		group := l.snap.Packs[start:end]
+		span, _ := group[0].SpanOf(l.tenant)
+		if !l.overlaps(span, seq, seq) || l.store.removals.Expired(span) {
+			continue
+		}
+		at, err := l.locate(group, span, seq)
+		if err != nil {
+			return err
+		}
+		own, err := l.extent(&group[at], span)
+		if err != nil {
+			return err
+		}
+		if own.First <= seq && own.Last > l.store.removals.Expiry(l.tenant).UpTo {
 			l.cost++
-			return l.usePack(info, use)
+			return l.usePack(&group[at], use)
 		}
 	}
 	return tree.ErrUnprovable
