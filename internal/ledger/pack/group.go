@@ -24,8 +24,12 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// SpansPerPack is how many spans a snapshot keeps for each pack at most, on average. Groups are as long as that needs.
-const SpansPerPack = 4
+const (
+	// MostUngrouped is how many tenants a ledger can have before its packs form groups.
+	MostUngrouped = 4
+	// spansPerPack bounds the average number of a group's spans for each member. Groups are as long as that needs.
+	spansPerPack = 2
+)
 
 // headsPart is the name under which a member keeps the tenants' heads among their trees. No tenant has it.
 const (
@@ -86,10 +90,12 @@ func GroupAt(packs []Info, at int) (start, end int) {
 // Groups yields the start and the end of each group in a list.
 func Groups(packs []Info) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
-		for start, end := 0, 0; start < len(packs); start = end {
-			if _, end = GroupAt(packs, start); !yield(start, end) {
+		for start := 0; start < len(packs); {
+			_, end := GroupAt(packs, start)
+			if !yield(start, end) {
 				return
 			}
+			start = end
 		}
 	}
 }
@@ -97,7 +103,7 @@ func Groups(packs []Info) iter.Seq2[int, int] {
 // BeginsGroup reports whether a new pack must begin one. It goes by the pack's name, and not by a count, so replicas
 // that have cut different packs for a while agree again.
 func (info *Info) BeginsGroup(tenants int) bool {
-	return binary.BigEndian.Uint64(info.Sum[:])%uint64(tenants) < SpansPerPack
+	return binary.BigEndian.Uint64(info.Sum[:])%uint64(tenants) < spansPerPack
 }
 
 // Join makes a new pack a member of a group, which may be empty. It gives all of them new spans, and changes no old list.

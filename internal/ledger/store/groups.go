@@ -16,7 +16,7 @@ var groupedPacks = version.Since(version.V2, "snapshots that do not grow as tena
 
 // groupsPacks reports whether the pack that ends the snapshot is to be a member of a group.
 func (snap *Snapshot) groupsPacks() bool {
-	return groupedPacks.On(snap.Version) && len(snap.heads) > pack.SpansPerPack
+	return groupedPacks.On(snap.Version) && len(snap.heads) > pack.MostUngrouped
 }
 
 func (snap *Snapshot) lastNumbers() map[string]uint64 {
@@ -141,7 +141,10 @@ func (rs Reads) locate(group []pack.Info, span pack.Span, seq uint64) (int, erro
 		return 0, nil
 	}
 	b := bisection{seq: seq, first: span.First, last: span.Last, end: len(group)}
-	for at := 0; at < b.end; at++ {
+	for at := range group {
+		if at >= b.end {
+			break
+		}
 		if extent, known := rs.store.extents.get(extentKey{group[at].Sum, span.Tenant}); known && b.learn(at, extent) {
 			return at, nil
 		}
