@@ -105,4 +105,24 @@ func TestABettingDayFromJava(t *testing.T) {
 	// The age of the device's position comes off each life.
 	lives := regexp.MustCompile(`lasts (\d|1[0-6]) s, where at home it lasted ([2-4]\d|5[0-2]) s`)
 	assert.Equal(t, lives.Split(shown, -1), lives.Split(printed, -1))
+
+	saved, err := lab.As(lab.APIKeys[sandbox.Tenant]).Audit(t.Context(), api.AuditQuery{Subject: "ann"})
+	require.NoError(t, err)
+	for _, state := range []string{"US-CO", "US-NJ"} {
+		var there, read []uint64
+		for _, verdict := range saved.Verdicts {
+			if verdict.Region == state {
+				there = append(there, verdict.Seq)
+			}
+		}
+		key, err := lab.Admin().CreateAPIKey(t.Context(), api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeFeed}, Regions: []string{state}})
+		require.NoError(t, err)
+		page, err := lab.As(key.Secret).Feed(t.Context(), api.FeedQuery{})
+		require.NoError(t, err)
+		for _, verdict := range page.Verdicts {
+			read = append(read, verdict.Claims.Seq)
+		}
+		assert.NotEmpty(t, read, state)
+		assert.Equal(t, there, read, "the regulator of %s reads her checks there, and no others", state)
+	}
 }
