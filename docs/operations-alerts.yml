@@ -136,6 +136,13 @@ groups:
         annotations:
           runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#storage
           summary: "{{ $labels.instance }} has a pack that has waited half an hour for the archive, so its disk is filling."
+      - alert: RegioncheckBackupLate
+        expr: max(regioncheck_ledger_backup_age_seconds) > 10
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#storage
+          summary: "The bucket lacks the last {{ $value | humanizeDuration }} of verdicts, which would be lost with the replicas' disks."
       - alert: RegioncheckPurgeLate
         expr: regioncheck_ledger_pending_removals > 0
         for: 1d

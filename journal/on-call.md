@@ -2,7 +2,7 @@
 
 ## Paging
 
-A total outage fired the same alert as one dead verifier, after two minutes. Now nine alerts page, and they are mostly about what tenants see.
+A total outage fired the same alert as one dead verifier, after two minutes. Now ten alerts page, and they are mostly about what tenants see.
 With a real Prometheus and the shipped configuration, two of three replicas were killed under two checks a second. In that one run `NoLeader` had fired after 15 s, and the fast burn after 20.
 
 The burn rate counts what coordinators see. So it overcounts a refusal that the client then took to another coordinator, and misses an ask that reached none. `NoCoordinator` covers the worst of that.

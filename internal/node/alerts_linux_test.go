@@ -85,6 +85,7 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 		"RegioncheckPackLost":                  with("regioncheck_ledger_lost_packs", "1x10", 5),
 		"RegioncheckArchiveFailing":            with("regioncheck_ledger_archive_failing", "1x10", 5),
 		"RegioncheckArchiveLate":               with("regioncheck_ledger_archive_wait_seconds", "2000x10", 1),
+		"RegioncheckBackupLate":                with("regioncheck_ledger_backup_age_seconds", "20x10", 5),
 		"RegioncheckPurgeLate":                 with("regioncheck_ledger_pending_removals", "1x1500", 24*60),
 		"RegioncheckStorageFailing":            appears(`regioncheck_ledger_storage_failures_total{instance="l1",work="pack"}`, rising, 35),
 		"RegioncheckVerifierStalling":          with("regioncheck_verifier_stalls_total", rising, 5),
