@@ -46,7 +46,9 @@ func BenchmarkRollingThePlannedFleet(b *testing.B) {
 		assert.NoError(b, err)
 		count("checks", true)
 		count("missed", result.Verdict == nil || time.Since(began) > time.Second)
-		count("refused", result.Verdict == nil)
+		if result.Verdict == nil {
+			fmt.Println(began.Format(time.TimeOnly), prover.Region, result.Check.Answers[0].Detail)
+		}
 		count("provable", result.Check.Provable)
 		count("confirmed", result.Check.Provable && result.Verdict != nil && result.Verdict.Outcome == api.Confirmed)
 	}
