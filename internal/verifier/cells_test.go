@@ -178,3 +178,10 @@ func TestALoadThatFitsIsServedHoweverUneven(t *testing.T) {
 		assert.Zero(t, cell.refused)
 	}
 }
+
+func TestASharedVerifierServesTheBacklogOfAHiccup(t *testing.T) {
+	t.Parallel()
+	r := newCostlyRig(t)
+	r.anotherCell()
+	assert.Zero(t, offerTo(t, r, 0.6*capacity, 10*ms, 30*ms, 40*ms, 35*ms).refused)
+}

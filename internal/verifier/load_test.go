@@ -45,9 +45,13 @@ func (c *client) skipSigning(rtt time.Duration) {
 
 // offer sends Poisson hellos for three seconds, one in fifty with priority.
 // The verifier loses its core for each of the hiccups, in the middle of a turn.
-func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Duration) (o offered) {
+func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Duration) offered {
 	t.Helper()
-	r := newCostlyRig(t)
+	return offerTo(t, newCostlyRig(t), rate, rtt, hiccups...)
+}
+
+func offerTo(t *testing.T, r *rig, rate float64, rtt time.Duration, hiccups ...time.Duration) (o offered) {
+	t.Helper()
 	sent := r.Sent
 	r.Sent = func(d stamp.Datagram) {
 		sent(d)

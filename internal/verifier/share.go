@@ -98,7 +98,7 @@ func (l *load) modest(s *share) bool {
 
 // pace charges a hello to its cell's part, as a leaky bucket does, and reports whether it fits. Rationing begins only at a
 // queue. By then a sudden flood has begun so much work that other cells' provers would give up behind it. Priority
-// does not count here, since any cell can give it to all its passes.
+// does not count here, since any cell can give it to all its passes. See journal/cells.md.
 func (l *load) pace(s *share, arrived, waited time.Duration) bool {
 	if len(l.shares) == 1 {
 		return true
