@@ -4,7 +4,12 @@ import "time"
 
 // Limits on a tenant's fleet.
 const (
-	MaxServers        = 50_000
+	MaxServers = 1_000_000
+	// MaxListedServers is how many one request may enrol or remove, and one report or statement cover.
+	MaxListedServers = 100_000
+	// LargeFleet is the most servers in one page of a status. A tenant with more gets a status that is up to a minute old, and
+	// the agents of its further servers do not poll.
+	LargeFleet        = 50_000
 	MaxEnrolmentBytes = 16 << 20
 	MaxSiteBytes      = 128
 	MaxLabels         = 16
@@ -153,4 +158,6 @@ type AgentChallenge struct {
 	IntervalSeconds int   `json:"interval_seconds"`
 	// NextSlotMs, for a server with data, is how soon to ask again: at its next slot, or sooner if that is far off.
 	NextSlotMs int64 `json:"next_slot_ms,omitzero"`
+	// NoPolls tells the agent not to ask before its next check whether its interval has changed.
+	NoPolls bool `json:"no_polls,omitzero"`
 }

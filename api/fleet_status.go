@@ -60,6 +60,9 @@ type FleetQuery struct {
 	State ServerState
 	// Flagged keeps only the servers that need attention.
 	Flagged bool
+	// Limit, if set, asks for a page of so many servers, up to LargeFleet. After is the Next of the page before.
+	Limit int
+	After string
 }
 
 // FleetStatus is the state of a tenant's servers.
@@ -69,8 +72,12 @@ type FleetStatus struct {
 	// Seq is the last of the tenant's verdicts that it takes into account.
 	Seq uint64 `json:"seq"`
 	Tally
-	Sites   []SiteStatus   `json:"sites"`
-	Servers []ServerStatus `json:"servers"`
+	// ProvedData counts the confirmed servers that proved their data, and not only a key.
+	ProvedData int            `json:"proved_data,omitzero"`
+	Sites      []SiteStatus   `json:"sites"`
+	Servers    []ServerStatus `json:"servers"`
+	// Next is set if more servers match than this page has.
+	Next string `json:"next,omitzero"`
 	// Outages are the service's own that are still going on.
 	Outages []Outage `json:"outages"`
 }

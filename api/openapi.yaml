@@ -999,7 +999,7 @@ paths:
         x-max-bytes: 16777216
         content:
           application/json:
-            schema: {type: array, items: {$ref: '#/components/schemas/Server'}, maxItems: 50000}
+            schema: {type: array, items: {$ref: '#/components/schemas/Server'}, maxItems: 100000}
       responses:
         '200':
           description: OK
@@ -1147,11 +1147,17 @@ paths:
       operationId: getFleetStatus
       tags: [fleet]
       summary: Each server's state
+      description: With over 50,000 servers it may be up to a minute old. Servers are in the order of region, site and name.
       security: [{apiKey: [audit]}]
       parameters:
         - {name: site, in: query, schema: {type: string}}
         - {name: state, in: query, allowEmptyValue: true, schema: {$ref: '#/components/schemas/ServerState'}}
         - {name: flagged, in: query, schema: {type: boolean}}
+        - name: limit
+          in: query
+          description: Asks for a page of servers. Without it, the request gets too_large if over 50,000 match.
+          schema: {type: integer, minimum: 1, maximum: 50000}
+        - {name: after, in: query, description: The next of the page before., schema: {type: string}}
         - $ref: '#/components/parameters/tenant'
       responses:
         '200':
@@ -1160,6 +1166,28 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/FleetStatus'}
         '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/fleet/changes:
+    get:
+      operationId: getFleetChanges
+      tags: [fleet]
+      summary: The changes of servers' states after a cursor
+      security: [{apiKey: [audit]}]
+      parameters:
+        - name: after
+          in: query
+          allowEmptyValue: true
+          description: The next of an earlier answer, or `now`. Without it, the answer begins with the oldest change that is kept.
+          schema: {type: string}
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/StateChanges'}
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
@@ -2091,6 +2119,9 @@ components:
           type: integer
           minimum: 0
           maximum: 86400
+        no_polls:
+          description: Tells the agent not to ask before its next check whether its interval has changed.
+          type: boolean
         next_slot_ms:
           description: For a server with data, how soon to ask again. That is at its next slot, and within 50 s. Until that slot every ask gets this same challenge, or not_due.
           type: integer
@@ -2564,6 +2595,8 @@ components:
         flagged: {type: integer}
         sites: {type: array, items: {$ref: '#/components/schemas/SiteStatus'}}
         servers: {type: array, items: {$ref: '#/components/schemas/ServerStatus'}}
+        next: {type: string, description: Set if more servers match than this page has.}
+        proved_data: {type: integer, description: 'The confirmed servers that proved their data, and not only a key.'}
         outages:
           description: The service's own that are still going on.
           type: array
@@ -3012,7 +3045,7 @@ components:
             Given to each new server that joins. Without it, the token admits only servers that are listed already and
             have no key.
           $ref: '#/components/schemas/Placement'
-        uses: {type: integer, minimum: 1, maximum: 50000, description: How many servers may join.}
+        uses: {type: integer, minimum: 1, maximum: 1000000, description: How many servers may join.}
         life_seconds: {type: integer, minimum: 0, maximum: 7776000, description: '0 means a day.'}
     Node:
       description: 'A member of the cluster, with the state of its keys.'
@@ -3460,6 +3493,37 @@ components:
         data:
           description: The commitment that its checks must prove. Without one they locate only its key.
           $ref: '#/components/schemas/Commitment'
+    StateChanges:
+      description: A part of the feed of a tenant's servers' changes, in order.
+      type: object
+      required: [changes, next, more]
+      properties:
+        changes: {type: array, items: {$ref: '#/components/schemas/StateChange'}}
+        next: {type: string, description: The cursor to go on from.}
+        more: {type: boolean, description: There are changes after it already.}
+        missed: {type: boolean, description: The feed no longer has some changes after the cursor that was given.}
+    StateChange:
+      description: A server has another state, or another flag, than the feed last told of it.
+      type: object
+      required: [id, at, server, region, flagged]
+      properties:
+        id: {type: string, description: The same however often the change is read or delivered.}
+        at: {type: string, format: date-time, description: When the service noticed it.}
+        server: {type: string, description: 'Its name, or (erased).'}
+        region: {type: string}
+        site: {type: string}
+        labels: {$ref: '#/components/schemas/Labels'}
+        removed: {type: boolean, description: 'A server that was not confirmed, or was flagged, is no longer enrolled. It then has no state.'}
+        state: {$ref: '#/components/schemas/ServerState'}
+        cause: {$ref: '#/components/schemas/Cause'}
+        flagged: {type: boolean}
+        previous_state:
+          description: Absent if it was new, or confirmed and not flagged.
+          $ref: '#/components/schemas/ServerState'
+        previous_cause: {$ref: '#/components/schemas/Cause'}
+        challenge:
+          description: That of its last verdict.
+          $ref: '#/components/schemas/ChallengeID'
     ServiceTime:
       description: 'The ledger''s time, which an agent quotes in place of its own.'
       type: object

@@ -21,7 +21,7 @@ const (
 // Limits on a statement. Its servers' times and its totals count every incident, listed or not.
 const (
 	MaxStatementDays = 366
-	// MaxServerDays bounds the period's days times the tenant's servers, whatever the label.
+	// MaxServerDays bounds the period's days times its servers.
 	MaxServerDays = 2_000_000
 	MaxIncidents  = 5000
 	MaxEdits      = 5000

@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"regioncheck/api"
@@ -46,13 +48,46 @@ func (c *Client) RevokeFleetToken(ctx context.Context, id string) (api.FleetToke
 	return answer[api.FleetToken](ctx, c, http.MethodDelete, "/v1/fleet/tokens/"+url.PathEscape(id), nil)
 }
 
-// FleetStatus returns the state of the tenant's servers. It needs the scope audit.
+// FleetStatus returns the state of the tenant's servers. Unless the query has a Limit, it lists all that match, in as many
+// calls as that takes. It needs the scope audit.
 func (c *Client) FleetStatus(ctx context.Context, query api.FleetQuery) (api.FleetStatus, error) {
+	whole, err := c.FleetStatusPage(ctx, query)
+	if problem, refused := errors.AsType[*api.Problem](err); !refused || problem.Code != api.CodeTooLarge {
+		return whole, err
+	}
+	query.Limit = statusPage
+	whole, err = c.FleetStatusPage(ctx, query)
+	for err == nil && whole.Next != "" {
+		var page api.FleetStatus
+		query.After = whole.Next
+		page, err = c.FleetStatusPage(ctx, query)
+		whole.Servers, whole.Next = append(whole.Servers, page.Servers...), page.Next
+	}
+	return whole, err
+}
+
+// statusPage is how many servers FleetStatus asks for at a time, which is about 4 MB.
+const statusPage = 10_000
+
+// FleetStatusPage is FleetStatus in one call. Without a Limit, it is refused as too large if over api.LargeFleet servers match.
+func (c *Client) FleetStatusPage(ctx context.Context, query api.FleetQuery) (api.FleetStatus, error) {
 	values := url.Values{"site": {query.Site}, "state": {string(query.State)}}
 	if query.Flagged {
 		values.Set("flagged", "true")
 	}
+	if query.Limit != 0 {
+		values.Set("limit", strconv.Itoa(query.Limit))
+	}
+	if query.After != "" {
+		values.Set("after", query.After)
+	}
 	return answer[api.FleetStatus](ctx, c, http.MethodGet, "/v1/fleet/status?"+values.Encode(), nil)
+}
+
+// FleetChanges returns the changes of the servers' states after a cursor: the Next of an earlier answer, api.ChangesFromNow,
+// or empty for all that are kept. It needs the scope audit.
+func (c *Client) FleetChanges(ctx context.Context, after string) (api.StateChanges, error) {
+	return answer[api.StateChanges](ctx, c, http.MethodGet, "/v1/fleet/changes?after="+url.QueryEscape(after), nil)
 }
 
 // FleetReport returns each server's record for a period, which ends now if to is zero. A long

@@ -63,6 +63,8 @@ type Agent struct {
 	// slotted says that the service sets the times of its checks, as it must prove data. It has none before nextSlot.
 	slotted  bool
 	nextSlot time.Time
+	// noPolls says that it learns of another interval only at its next check.
+	noPolls bool
 }
 
 // Run checks until ctx ends. No failure stops it, as even a refusal may end: the tenant may
@@ -103,7 +105,7 @@ func (a *Agent) Run(ctx context.Context) {
 // rest waits until the next check. After one that went well, it stops early if the server gets another interval.
 func (a *Agent) rest(ctx context.Context, wait time.Duration, well bool) error {
 	end, failures := time.Now().Add(wait), 0
-	for pause := between(LongestSleep*9/10, LongestSleep); well && !a.slotted && time.Until(end) > pause; {
+	for pause := between(LongestSleep*9/10, LongestSleep); well && !a.slotted && !a.noPolls && time.Until(end) > pause; {
 		if err := sleep.For(ctx, pause); err != nil {
 			return err
 		}
@@ -164,6 +166,7 @@ func (a *Agent) Check(ctx context.Context) (*api.Verdict, error) {
 	}
 	a.JoinToken, a.interval = "", max(time.Duration(challenge.IntervalSeconds)*time.Second, api.MinInterval)
 	a.slotted, a.nextSlot = challenge.NextSlotMs > 0, time.Now().Add(time.Duration(challenge.NextSlotMs)*time.Millisecond)
+	a.noPolls = challenge.NoPolls
 	verdict, err := a.answer(ctx, challenge)
 	if err != nil || verdict.Outcome != api.Inconclusive {
 		return verdict, err

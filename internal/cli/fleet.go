@@ -17,6 +17,7 @@ import (
 func (a *app) fleetCommand() *cobra.Command {
 	return parent("fleet", "Enrol servers, and see where each stands",
 		a.fleetEnrolCommand(), a.fleetChangeCommand(), a.fleetRemoveCommand(), a.fleetStatusCommand(), a.fleetReportCommand(), a.fleetStatementCommand(),
+		a.fleetNotifyCommand(),
 		parent("tokens", "Create, list and revoke agents' join tokens", a.fleetTokenCreateCommand(), a.fleetTokenListCommand(), a.fleetTokenRevokeCommand()),
 	)
 }
@@ -33,7 +34,8 @@ and so do the settings for which it has no column.
   fra-web-17,DE,Frankfurt,50.1155,8.6842,5m,
 
 The interval is 5m unless given. The key is what 'regioncheck keygen' prints on the server. Left
-empty, the server keeps the key that it has, or joins with a token. With - the file is standard input.`,
+empty, the server keeps the key that it has, or joins with a token. With - the file is standard input.
+A file has up to 100,000 servers. If the result is unknown, it is safe to enrol it again.`,
 		Example: "  regioncheck fleet enrol servers.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -37,7 +39,11 @@ The exit code is 3 if a server that was asked about needs attention.`,
   regioncheck fleet status --flagged --json`,
 		Args: cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
-			status, err := service.FleetStatus(cmd.Context(), query)
+			read := service.FleetStatus
+			if query == (api.FleetQuery{}) && !a.json {
+				read = overviewFrom(service)
+			}
+			status, err := read(cmd.Context(), query)
 			if err != nil {
 				return err
 			}
@@ -51,8 +57,8 @@ The exit code is 3 if a server that was asked about needs attention.`,
 				if query != (api.FleetQuery{}) {
 					writeServers(w, status.Servers)
 				} else if writeSites(w, &status); len(flagged) > 0 {
-					fmt.Fprintf(w, "\nNeeding attention: %d\n", len(flagged))
-					if writeServers(w, flagged[:min(len(flagged), shownFlagged)]); len(flagged) > shownFlagged {
+					fmt.Fprintf(w, "\nNeeding attention: %d\n", status.Flagged)
+					if writeServers(w, flagged[:min(len(flagged), shownFlagged)]); status.Flagged > shownFlagged {
 						fmt.Fprintln(w, "--flagged lists them all.")
 					}
 				}
@@ -69,6 +75,17 @@ The exit code is 3 if a server that was asked about needs attention.`,
 	flags.StringVar((*string)(&query.State), "state", "", "list the servers in this state")
 	flags.BoolVar(&query.Flagged, "flagged", false, "list the servers that need attention")
 	return command
+}
+
+// overviewFrom reads a status with every server, or if they are too many, with only the first that are flagged.
+func overviewFrom(service *client.Client) func(context.Context, api.FleetQuery) (api.FleetStatus, error) {
+	return func(ctx context.Context, all api.FleetQuery) (api.FleetStatus, error) {
+		status, err := service.FleetStatusPage(ctx, all)
+		if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeTooLarge {
+			return service.FleetStatusPage(ctx, api.FleetQuery{Flagged: true, Limit: shownFlagged})
+		}
+		return status, err
+	}
 }
 
 func writeSites(w io.Writer, status *api.FleetStatus) {
@@ -90,6 +107,7 @@ func writeSites(w io.Writer, status *api.FleetStatus) {
 			ofData++
 		}
 	}
+	ofData = max(ofData, status.ProvedData) // Releases up to 0.5.1 do not count them.
 	fmt.Fprintf(w, "\nOf the confirmed, %d proved their data, and %d only a key.\n", ofData, status.States[api.StateConfirmed]-ofData)
 }
 

@@ -4,6 +4,7 @@
 package spelling
 
 import (
+	"iter"
 	"strings"
 	"unicode"
 
@@ -46,12 +47,23 @@ type Book struct{ usual map[string]string }
 
 // Usual returns the Book that has each name as it is most often spelt. Of spellings that are as common, it has the earliest.
 func Usual(names []string) Book {
+	return UsualOf(func(yield func(string, int) bool) {
+		for _, name := range names {
+			if !yield(name, 1) {
+				return
+			}
+		}
+	})
+}
+
+// UsualOf is Usual for names that each stand for some number of uses. It goes through them twice.
+func UsualOf(names iter.Seq2[string, int]) Book {
 	counts := map[string]int{}
-	for _, name := range names {
-		counts[name]++
+	for name, uses := range names {
+		counts[name] += uses
 	}
 	usual := map[string]string{}
-	for _, name := range names {
+	for name := range names {
 		key := Key(name)
 		if best, found := usual[key]; !found || counts[name] > counts[best] {
 			usual[key] = name

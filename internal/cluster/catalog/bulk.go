@@ -55,7 +55,19 @@ func (b Bulk[T]) Each(ctx context.Context, c *Catalog, from, to string, visit fu
 	return b.scan(ctx, c, from, to, func(id string, _ uint64, value *T) { visit(id, value) })
 }
 
+// While is Each for as long as visit wants more.
+func (b Bulk[T]) While(ctx context.Context, c *Catalog, from, to string, visit func(id string, value *T) (more bool)) error {
+	return b.scanWhile(ctx, c, from, to, func(id string, _ uint64, value *T) bool { return visit(id, value) })
+}
+
 func (b Bulk[T]) scan(ctx context.Context, c *Catalog, from, to string, visit func(id string, rev uint64, value *T)) error {
+	return b.scanWhile(ctx, c, from, to, func(id string, rev uint64, value *T) bool {
+		visit(id, rev, value)
+		return true
+	})
+}
+
+func (b Bulk[T]) scanWhile(ctx context.Context, c *Catalog, from, to string, visit func(id string, rev uint64, value *T) (more bool)) error {
 	for keys := (ledger.Range{From: b.key(from), To: b.key(to)}); keys.From != ""; {
 		page, err := c.store.Scan(ctx, keys)
 		if err != nil {
@@ -66,7 +78,9 @@ func (b Bulk[T]) scan(ctx context.Context, c *Catalog, from, to string, visit fu
 			if err != nil {
 				return fmt.Errorf("catalog entry %q: %w", entry.Key, err)
 			}
-			visit(strings.TrimPrefix(entry.Key, b.key("")), entry.Rev, value)
+			if !visit(strings.TrimPrefix(entry.Key, b.key("")), entry.Rev, value) {
+				return nil
+			}
 		}
 		keys.From = page.Next
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sort"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -11,8 +12,11 @@ import (
 	"regioncheck/internal/ledger"
 )
 
-// formatVersion is the first byte of every stored entry. JSON follows it.
-const formatVersion = 1
+// The first byte of a stored entry is formatVersion, which JSON follows, or rawVersion.
+const formatVersion, rawVersion = 1, 2
+
+// Raw is a value that is stored as it is. As JSON it would take a third more.
+type Raw []byte
 
 var decoders = map[string]func([]byte) (any, error){}
 
@@ -28,10 +32,14 @@ func declare[T any](name string) format[T] {
 }
 
 func decode[T any](stored []byte) (*T, error) {
+	value := new(T)
+	if raw, isRaw := any(value).(*Raw); isRaw && len(stored) > 0 && stored[0] == rawVersion {
+		*raw = stored[1:]
+		return value, nil
+	}
 	if len(stored) == 0 || stored[0] != formatVersion {
 		return nil, errors.New("unknown format version")
 	}
-	value := new(T)
 	return value, json.Unmarshal(stored[1:], value)
 }
 
@@ -51,6 +59,9 @@ func (f format[T]) putIn(tx *Tx, part *ledger.Txn, id string, value *T) {
 
 // encode returns a value as it is stored.
 func (tx *Tx) encode(value any) []byte {
+	if raw, isRaw := value.(*Raw); isRaw {
+		return append([]byte{rawVersion}, *raw...)
+	}
 	encoded, err := json.Marshal(value)
 	tx.err = errors.Join(tx.err, err)
 	return append([]byte{formatVersion}, encoded...)
@@ -93,6 +104,20 @@ func (k Kind[T]) All(s *Snapshot, prefix string) iter.Seq2[string, *T] {
 	return func(yield func(string, *T) bool) {
 		s.rows(k.name).Ascend(prefix, func(id string, r row) bool { return strings.HasPrefix(id, prefix) && yield(id, r.value.(*T)) })
 	}
+}
+
+// Count returns how many entries have ids that start with prefix, without going through them.
+func (k Kind[T]) Count(s *Snapshot, prefix string) int { return s.count(k.name, prefix) }
+
+func (s *Snapshot) count(kind, prefix string) int {
+	rows := s.rows(kind)
+	firstWith := func(is func(id string) bool) int {
+		return sort.Search(rows.Len(), func(i int) bool {
+			id, _, _ := rows.GetAt(i)
+			return is(id)
+		})
+	}
+	return firstWith(func(id string) bool { return id > prefix && !strings.HasPrefix(id, prefix) }) - firstWith(func(id string) bool { return id >= prefix })
 }
 
 // Revision changes whenever an entry of this kind does, so it can key a cache.

@@ -49,17 +49,10 @@ func (tx *Tx) checkQuotas() error {
 		}
 	}
 	for s, added := range growth {
-		quota, rows := quotas[s.kind], tx.snapshot.rows(s.kind)
-		count, most, holder := rows.Len(), quota.All, "the cluster"
-		if s.prefix != "" && added > 0 {
-			count, most, holder = 0, quota.Each, "a tenant"
-			rows.Ascend(s.prefix, func(id string, _ row) bool {
-				if !strings.HasPrefix(id, s.prefix) {
-					return false
-				}
-				count++
-				return true
-			})
+		quota := quotas[s.kind]
+		count, most, holder := tx.snapshot.count(s.kind, s.prefix), quota.All, "the cluster"
+		if s.prefix != "" {
+			most, holder = quota.Each, "a tenant"
 		}
 		if added > 0 && count+added > most && !tx.admitted {
 			return api.Refuse(api.CodeTooLarge, "that makes %d %s, and %s can have %d", count+added, quota.What, holder, most)
@@ -77,14 +70,21 @@ const (
 )
 
 // allowance is what a tenant may still write. The zero value has no limit.
-type allowance struct{ bytes *rate.Limiter }
+type allowance struct {
+	bytes *rate.Limiter
+	// A change is charged one byte in scale.
+	scale int
+}
 
-func (c *Catalog) allowance(tenant string) allowance {
+// ScaleAllowance charges the change as if its tenant had so many times the allowance.
+func (tx *Tx) ScaleAllowance(times int) { tx.scale = times }
+
+func (c *Catalog) allowance(tenant string, scale int) allowance {
 	if tenant == "" {
 		return allowance{}
 	}
 	known, _ := c.allowances.LoadOrStore(tenant, rate.NewLimiter(rate.Limit(allowanceBytes/(24*time.Hour).Seconds()), allowanceBytes))
-	return allowance{known.(*rate.Limiter)}
+	return allowance{known.(*rate.Limiter), max(1, scale)}
 }
 
 func (a allowance) check(parts []ledger.Txn) error {
@@ -93,7 +93,7 @@ func (a allowance) check(parts []ledger.Txn) error {
 	}
 	lacking := -a.bytes.Tokens()
 	for _, part := range parts {
-		lacking += float64(sizeOf(part))
+		lacking += float64(sizeOf(part) / a.scale)
 	}
 	if lacking <= 0 {
 		return nil
@@ -105,7 +105,7 @@ func (a allowance) check(parts []ledger.Txn) error {
 
 func (a allowance) spend(part ledger.Txn) {
 	if a.bytes != nil {
-		a.bytes.ReserveN(time.Now(), sizeOf(part))
+		a.bytes.ReserveN(time.Now(), sizeOf(part)/a.scale)
 	}
 }
 

@@ -27,6 +27,7 @@ type Tx struct {
 	decisive *int // the part after which the rest is sure to be saved, if that is not the last
 	resumed  bool
 	admitted bool
+	scale    int // of the allowance
 	by       api.Actor
 	noted    []noted
 	toList   toList
@@ -104,7 +105,7 @@ func (c *Catalog) UpdateFor(ctx context.Context, tenant string, change func(tx *
 }
 
 func (tx *Tx) save(tenant string) error {
-	allowance := tx.catalog.allowance(tenant)
+	allowance := tx.catalog.allowance(tenant, tx.scale)
 	if err := allowance.check(tx.parts); err != nil && !tx.admitted {
 		return err
 	}

@@ -105,8 +105,11 @@ func (rt *Router) ForTenant(pattern string, scope api.Scope, handle func(r *Requ
 // Pad makes the answer fill a packet, so that it is lost wherever large packets are.
 func (r *Request) Pad() { r.exchange.Header().Set(calls.PaddingHeader, calls.Padding) }
 
-func (r *Request) startClock() {
-	ctx, cancel := context.WithTimeout(r.untimed, requestTimeout)
+func (r *Request) startClock() { r.Allow(0) }
+
+// Allow starts a JSON route's time limit again, and makes it longer for work that is known to take some time.
+func (r *Request) Allow(more time.Duration) {
+	ctx, cancel := context.WithTimeout(r.untimed, requestTimeout+more)
 	r.Request, r.cleanups = r.WithContext(ctx), append(r.cleanups, cancel)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/worker/watch/compact"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -19,6 +20,47 @@ type account struct {
 	// Confirmation is its last.
 	Confirmation state.Citation `json:"confirmation,omitzero"`
 }
+
+// accounts are by version, which begins with the stamp.
+type accounts = compact.Table[account, *account]
+
+// Code makes it a compact.Value.
+func (a *account) Code(c *compact.Coder) {
+	codeLabels(c, &a.Labels)
+	c.Time(&a.FromMs)
+	for i := range compact.List(c, &a.Spells) {
+		s := &a.Spells[i]
+		compact.Text(c, &s.State)
+		compact.Text(c, &s.Cause)
+		compact.Int(c, &s.Ms)
+		c.Time(&s.FromMs)
+		c.Time(&s.ToMs)
+		compact.Int(c, &s.Stretches)
+		s.Cited.Code(c)
+	}
+	for _, count := range [...]*int{&a.Checks, &a.Confirmed, &a.Slots.Counted, &a.Slots.Slow, &a.Slots.Missed} {
+		compact.Int(c, count)
+	}
+	a.Confirmation.Code(c)
+}
+
+func codeLabels(c *compact.Coder, labels *[]string) {
+	for i := range compact.List(c, labels) {
+		compact.Text(c, &(*labels)[i])
+	}
+}
+
+// labelsOfAccount are the start of its record.
+type labelsOfAccount []string
+
+// Code only reads.
+func (l *labelsOfAccount) Code(c *compact.Coder) {
+	codeLabels(c, (*[]string)(l))
+	c.SkipRest()
+}
+
+// have reports whether a statement for a label, or for none, covers the account.
+func (l *labelsOfAccount) have(label string) bool { return label == "" || slices.Contains(*l, label) }
 
 // spell is all of a day's time with one standing. Only a flagged one has the fields after Ms.
 type spell struct {

@@ -69,6 +69,7 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 	}
 	answer := &api.AgentChallenge{Challenge: *issued, IntervalSeconds: asker.IntervalSeconds, NextSlotMs: min(slotLeft, agent.LongestSleep).Milliseconds()}
 	answer.Token = ""
+	answer.NoPolls = asker.terms().Unpolled
 	answer.SealedToken, err = box.SealAnonymous(nil, []byte(issued.Token), &replyKey, rand.Reader)
 	return answer, err
 }

@@ -39,7 +39,7 @@ func TestALongListIsRefusedWholeOrSavedInSmallParts(t *testing.T) {
 		assert.LessOrEqual(t, len(part.Put), 2*partSize+3)
 	}
 	assert.Len(t, serversOf(r.Catalog.Snapshot(), cobalt), len(list))
-	apitest.RequireProblem(t, r.tenant.Do(t.Context(), "POST", "/v1/fleet/servers", make([]struct{}, api.MaxServers+1), nil),
+	apitest.RequireProblem(t, r.tenant.Do(t.Context(), "POST", "/v1/fleet/servers", make([]struct{}, api.MaxListedServers+1), nil),
 		api.CodeTooLarge, "50000 items")
 }
 

@@ -255,7 +255,7 @@ func TestARemovedServersEvidenceStaysWithItsName(t *testing.T) {
 		r.enrol("other")
 		r.serve(interval)
 		require.NoError(t, r.storeNow(t.Context(), cobalt))
-		assert.Equal(t, away < 24*time.Hour, len(r.follower(cobalt).Memories) == 4, "a memory without evidence is kept for a day")
+		assert.Equal(t, away < 24*time.Hour, r.follower(cobalt).Memories.Len() == 4, "a memory without evidence is kept for a day")
 		r.remove("other")
 		r.enrol("a", "far", "honest")
 		assert.Equal(t, []string{"outside", "unconfirmed too_far", "silent new"}, []string{r.state("a"), r.state("far"), r.state("honest")}, away)
@@ -269,13 +269,13 @@ func TestARemovedServersEvidenceStaysWithItsName(t *testing.T) {
 
 func TestRemovingOtherServersPushesOutNoEvidence(t *testing.T) {
 	outside := state.Proofs{{Kind: state.Outside}}
-	p := progress{Memories: map[string]*state.Server{
+	p := progress{Memories: tableOf(map[string]*state.Server{
 		"enrolled": {}, "first": {RemovedMs: 1, Proofs: outside}, "second": {RemovedMs: 2, Proofs: outside}, "clean": {RemovedMs: 3},
-	}}
+	})}
 	p.makeRoom(3)
-	assert.Equal(t, []string{"enrolled", "first", "second"}, slices.Sorted(maps.Keys(p.Memories)))
+	assert.Equal(t, []string{"enrolled", "first", "second"}, slices.Sorted(maps.Keys(maps.Collect(p.Memories.All()))))
 	p.makeRoom(2)
-	assert.Equal(t, []string{"enrolled", "second"}, slices.Sorted(maps.Keys(p.Memories)))
+	assert.Equal(t, []string{"enrolled", "second"}, slices.Sorted(maps.Keys(maps.Collect(p.Memories.All()))))
 }
 
 func TestAStatementListsTheEdits(t *testing.T) {

@@ -12,17 +12,27 @@ import (
 	"regioncheck/internal/ledger/steady"
 )
 
+// A tenant may write its daily allowance once for every serversInAllowance servers, which is enough to edit each four times.
+const serversInAllowance = 25_000
+
+// scaleAllowance goes by the servers that a tenant has or will have, whichever are more.
+func scaleAllowance(tx *catalog.Tx, tenant string, willHave int) {
+	tx.ScaleAllowance(max(willHave, servers.Count(tx.Snapshot(), scoped(tenant, ""))) / serversInAllowance)
+}
+
 // change is one attempt to change a tenant's servers.
 type change struct {
 	*catalog.Tx
 	plan
 	tenant string
-	// all holds the servers as they will be, by name.
-	all map[string]*server
+	// changed has the next version of each name that it has set, or nil. count is how many servers the tenant will have.
+	changed map[string]*server
+	count   int
 	// whole saves each step at once, and all in one part.
 	whole bool
 	// stated has the servers that the change lists, whether or not they differ, with the terms that it leaves out.
-	stated map[string]optionalTerms
+	stated     map[string]optionalTerms
+	largeFleet int
 	// recoveredSince is the catalog's.
 	recoveredSince func(rev uint64) bool
 }
@@ -67,16 +77,48 @@ func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) 
 	at := mark{last.Number + 1, head.Seq, max(nowMs, last.AtMs, sealOf(tx.Snapshot(), tenant).SettledMs)}
 	at.AtMs = max(at.AtMs, excusesOf(tx.Snapshot(), tenant, 0).KnownMs)
 	return &change{
-		Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, all: serversOf(tx.Snapshot(), tenant),
-		stated: map[string]optionalTerms{}, recoveredSince: s.Catalog.RecoveredSince,
+		Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, changed: map[string]*server{}, count: servers.Count(tx.Snapshot(), scoped(tenant, "")),
+		largeFleet: s.largeFleet, stated: map[string]optionalTerms{}, recoveredSince: s.Catalog.RecoveredSince,
 	}, nil
+}
+
+// get returns a server as it will be, or nil.
+func (c *change) get(name string) *server {
+	if next, changed := c.changed[name]; changed {
+		return next
+	}
+	return c.was(name)
+}
+
+// was returns a server as it is without the change, or nil.
+func (c *change) was(name string) *server {
+	old, _ := servers.Get(c.Snapshot(), scoped(c.tenant, name))
+	return old
+}
+
+// all yields the tenant's servers as they will be, by name.
+func (c *change) all(yield func(string, *server) bool) {
+	for _, s := range servers.All(c.Snapshot(), scoped(c.tenant, "")) {
+		if _, changed := c.changed[s.Name]; !changed && !yield(s.Name, s) {
+			return
+		}
+	}
+	for name, s := range c.changed {
+		if s != nil && !yield(name, s) {
+			return
+		}
+	}
 }
 
 // set gives a name its next version, or with nil removes it.
 func (c *change) set(name string, next *server) {
-	if c.all[name] = next; next == nil {
-		delete(c.all, name)
+	if c.get(name) != nil {
+		c.count--
 	}
+	if next != nil {
+		c.count++
+	}
+	c.changed[name] = next
 	if c.Steps = append(c.Steps, step{name, next}); c.whole {
 		c.take(c.Tx, c.tenant, step{name, next})
 	}
@@ -87,7 +129,8 @@ func (c *change) finish() error {
 	if len(c.Steps) == 0 {
 		return nil
 	}
-	err := c.check()
+	scaleAllowance(c.Tx, c.tenant, c.count)
+	err := cmp.Or(c.checkSize(), c.checkKeys())
 	if lastEdits.Put(c.Tx, c.tenant, c.Mark); err == nil && !c.whole {
 		err = c.save(c.Tx, c.tenant)
 	}
@@ -103,14 +146,30 @@ func serversOf(snapshot *catalog.Snapshot, tenant string) map[string]*server {
 	return all
 }
 
-// check refuses a change after which two servers share a key.
-func (c *change) check() error {
-	owners := make(map[string]string, len(c.all))
+// checkSize keeps to the quotas of the last release, for as long as that may be running.
+func (c *change) checkSize() error {
+	added := c.count - servers.Count(c.Snapshot(), scoped(c.tenant, ""))
+	if added > 0 && (c.count > api.LargeFleet || servers.Count(c.Snapshot(), "")+added > 5*api.LargeFleet) {
+		return inParts.Require(c.Version())
+	}
+	return nil
+}
+
+// checkKeys refuses a change after which two servers share a key.
+func (c *change) checkKeys() error {
+	owners := map[string]string{} // of the keys that are new to their servers
+	for name, next := range c.changed {
+		if old := c.was(name); next != nil && next.Key != "" && (old == nil || old.Key != next.Key) {
+			owners[next.Key] = name
+		}
+	}
+	if len(owners) == 0 {
+		return nil
+	}
 	for name, s := range c.all {
-		if owner, taken := owners[s.Key]; taken && s.Key != "" {
+		if owner, taken := owners[s.Key]; taken && owner != name {
 			return api.Refuse(api.CodeConflict, "the servers %s and %s have the same key, and each needs its own", min(owner, name), max(owner, name))
 		}
-		owners[s.Key] = name
 	}
 	return nil
 }
@@ -121,7 +180,7 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 		return false, err
 	}
 	next := server{Stamp: rand.Text()[:16], SinceMs: c.NowMs, Began: c.Mark}
-	old := c.all[wanted.Name]
+	old := c.get(wanted.Name)
 	if wanted.Data, err = commitmentAfter(wanted.Data, old); err != nil {
 		return false, err
 	}
@@ -154,6 +213,7 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 			next.OldSeconds, next.ShortenedMs = max(next.OldSeconds, old.IntervalSeconds), c.Mark.AtMs
 		}
 	}
+	next.Unpolled = old != nil && old.Unpolled || old == nil && c.count >= c.largeFleet && inParts.On(c.Version())
 	next.Server = wanted
 	next.Stated = c.statedAfter(old, &next)
 	c.set(next.Name, &next)
@@ -161,7 +221,7 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 }
 
 func (c *change) find(name string) (*server, error) {
-	if found := c.all[name]; found != nil {
+	if found := c.get(name); found != nil {
 		return found, nil
 	}
 	return nil, api.Refuse(api.CodeNotFound, "there is no server %.80q", name)

@@ -34,7 +34,7 @@ func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 		}
 		server.ExpectAddress = words(row.Cell("expectaddress"))
 		item := listed{server, fmt.Sprintf("line %d", row.Line), !row.Has("interval"), !row.Has("expectaddress"), !row.Has("labels")}
-		if list = append(list, item); len(list) > api.MaxServers {
+		if list = append(list, item); len(list) > api.MaxListedServers {
 			return sheet.ErrStop
 		}
 		return nil

@@ -45,10 +45,11 @@ type day struct {
 	After  uint64 `json:"after"`
 	Last   uint64 `json:"last"`
 	Erased int    `json:"erased,omitzero"`
-	// Accounts are by version.
-	Accounts map[string]*account `json:"accounts"`
-	Borders  []borderUse         `json:"borders"`
-	Outages  []listedOutage      `json:"outages"`
+	// Accounts are stored in Parts from cluster version 2. Whoever reads those may load only some.
+	Accounts accounts       `json:"accounts"`
+	Parts    layout         `json:"parts,omitzero"`
+	Borders  []borderUse    `json:"borders"`
+	Outages  []listedOutage `json:"outages"`
 }
 
 type borderUse struct {
@@ -59,7 +60,7 @@ type borderUse struct {
 }
 
 func newDay(fromMs int64, after uint64) day {
-	return day{Rules: countingRules, FromMs: fromMs, After: after, Accounts: map[string]*account{}}
+	return day{Rules: countingRules, FromMs: fromMs, After: after, Accounts: accounts{}.Empty()}
 }
 
 func (d *day) endMs() int64 { return cmp.Or(d.ToMs, midnightBefore(d.FromMs)+dayMs) }
@@ -70,21 +71,11 @@ func stampOf(version string) string {
 }
 
 func (d *day) enrolments() int {
-	stamps := make(map[string]bool, len(d.Accounts))
-	for version := range d.Accounts {
+	stamps := make(map[string]bool, d.Accounts.Len())
+	for version := range d.Accounts.Records() {
 		stamps[stampOf(version)] = true
 	}
 	return len(stamps)
-}
-
-// put saves a day that has ended, unless it had no servers or 0.2.0 has saved it.
-func (d *day) put(tx *catalog.Tx, id string) error {
-	if _, known := days.Read(tx, id); known || len(d.Accounts) == 0 {
-		return nil
-	}
-	whole, err := pack(d)
-	days.Put(tx, id, whole)
-	return err
 }
 
 // use notes that a border was used at a time.
@@ -112,8 +103,8 @@ const mostUnpacked = 512 << 20
 
 // Neither fails with these options.
 var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(mostUnpacked))
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(mostUnpacked), zstd.WithDecoderConcurrency(readsAtOnce))
 )
 
 func pack[T any](value *T) (packed[T], error) {

@@ -2,6 +2,8 @@ package watch
 
 import (
 	"cmp"
+	"net/netip"
+	"slices"
 
 	"regioncheck/internal/worker/watch/state"
 )
@@ -15,21 +17,27 @@ func (f *fold) applyEdit() {
 	}
 	f.edits = f.edits[1:]
 	f.Edit = e.mark
-	sharing := f.sharingWith(e.ended)
+	f.sites = nil
+	networks := f.networksOf(e.ended)
+	sharing := f.sharingIn(networks)
 	begun := make(map[string]*server, len(e.begun))
 	for _, next := range e.begun {
 		begun[next.Name] = next
 	}
 	for _, old := range e.ended {
 		f.end(old, begun[old.Name])
+		f.flush(old)
 		delete(begun, old.Name)
 	}
 	for _, next := range begun {
 		f.begin(next)
+		f.flush(next)
 	}
-	f.keepSharing(sharing)
-	f.makeRoom(mostMemories)
-	f.pace()
+	f.keepSharing(sharing, networks)
+	f.makeRoom(max(mostMemories, 2*len(f.enrolments)))
+	if slices.ContainsFunc(e.ended, setsPace) || slices.ContainsFunc(e.begun, setsPace) {
+		f.pace()
+	}
 }
 
 // end settles a version that the current edit replaces with next, or removes if next is nil.
@@ -50,7 +58,7 @@ func (f *fold) end(old, next *server) {
 // begin starts a name that is not enrolled, with its memory if one has been kept.
 func (f *fold) begin(next *server) {
 	old := cmp.Or(f.latest[next.Name], next)
-	switch m := f.Memories[old.Stamp]; {
+	switch m := f.Memories.Get(old.Stamp); {
 	case m != nil && awaitsReturn(m, f.LatestMs):
 		f.carry(f.removed(old), old, next)
 	case m != nil && old == next: // 0.1.1's progress knew of no edits.
@@ -62,7 +70,7 @@ func (f *fold) begin(next *server) {
 
 // carry gives the memory of one version to the next.
 func (f *fold) carry(m *state.Server, old, next *server) state.SlotCounts {
-	delete(f.Memories, old.Stamp)
+	f.Memories.Delete(old.Stamp)
 	f.enrol(next, m)
 	return m.Edit(next.terms(), f.excuses(old), f.excuses(next))
 }
@@ -70,32 +78,35 @@ func (f *fold) carry(m *state.Server, old, next *server) state.SlotCounts {
 func (f *fold) enrol(s *server, m *state.Server) {
 	f.enrolments[s.Stamp] = s
 	f.latest[s.Name] = s
-	f.Memories[s.Stamp] = m
+	f.Memories.Set(s.Stamp, m)
 }
 
-// sharingWith returns the servers that have a distant site's address, if ending some versions could change which do.
-func (f *fold) sharingWith(ended []*server) map[*state.Server]bool {
+// networksOf returns those in which some versions were last seen. Ending them changes who shares no other.
+func (f *fold) networksOf(ended []*server) map[netip.Addr]bool {
+	networks := map[netip.Addr]bool{}
 	for _, s := range ended {
-		if f.memory(s).Site.Address.IsValid() {
-			return state.Sharing(f.enrolled(), f.excuser, f.LatestMs)
+		if address := f.peek(s).Site.Address; address.IsValid() {
+			networks[state.NetworkOf(address)] = true
 		}
 	}
-	return nil
+	return networks
 }
 
-// keepSharing keeps the flag of each of them that the edit has taken it from, until its next check.
-func (f *fold) keepSharing(sharing map[*state.Server]bool) {
+// keepSharing keeps the flag of each server that the edit has taken it from, until its next check.
+func (f *fold) keepSharing(sharing map[string]bool, networks map[netip.Addr]bool) {
 	if len(sharing) == 0 {
 		return
 	}
-	still := state.Sharing(f.enrolled(), f.excuser, f.LatestMs)
-	for m := range sharing {
-		if still[m] {
+	still := f.sharingIn(networks)
+	for name := range sharing {
+		s := f.latest[name]
+		if still[name] || s == nil {
 			continue
 		}
-		if s := f.enrolments[m.Terms.Enrolment]; s != nil {
+		if f.enrolments[s.Stamp] != nil {
 			f.settle(s, f.LatestMs)
 		}
-		m.KeepShared()
+		f.memory(s).KeepShared()
+		f.flush(s)
 	}
 }

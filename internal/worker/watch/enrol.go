@@ -57,9 +57,10 @@ func (s *Service) postCSV(r *web.Request) (any, error) {
 }
 
 func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) (any, error) {
-	if len(list) > api.MaxServers {
-		return nil, api.Refuse(api.CodeTooLarge, "the list has %d servers, and a tenant can have %d", len(list), api.MaxServers)
+	if len(list) > api.MaxListedServers {
+		return nil, api.Refuse(api.CodeTooLarge, "the list has over %d servers: enrol them in several lists", api.MaxListedServers)
 	}
+	r.Allow(timeToSave(len(list)))
 	return s.changeFor(r, func(c *change) (any, error) {
 		result := api.Enrolment{IgnoredColumns: ignoredColumns}
 		names, keys := map[string]string{}, map[string]string{}
@@ -72,8 +73,8 @@ func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) 
 			}
 			names[item.Name], keys[item.Key] = item.where, item.where
 			c.stated[item.Name] = optional(item.keepsInterval, item.keepsAddresses, item.keepsLabels, item.Data == "")
-			known := c.all[item.Name] != nil
-			changed, err := c.put(item.over(c.all[item.Name]))
+			known := c.get(item.Name) != nil
+			changed, err := c.put(item.over(c.get(item.Name)))
 			if problem, ok := errors.AsType[*api.Problem](err); ok {
 				problem.Detail = item.where + ": " + problem.Detail
 			}
@@ -87,7 +88,7 @@ func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) 
 			default:
 				result.Unchanged++
 			}
-			if c.all[item.Name].Key == "" {
+			if c.get(item.Name).Key == "" {
 				result.Keyless++
 			}
 		}
@@ -120,7 +121,7 @@ func (s *Service) patchServer(r *web.Request) (any, error) {
 		if err == nil && edit.Labels != nil {
 			err = c.checkSpellings()
 		}
-		return c.all[old.Name].Server, err
+		return c.get(old.Name).Server, err
 	})
 }
 
@@ -132,6 +133,7 @@ func (s *Service) postRemovals(r *web.Request) (any, error) {
 	slices.Sort(names)
 	names = slices.Compact(names)
 	removed := make([]api.Server, len(names))
+	r.Allow(timeToSave(len(names)))
 	return s.changeFor(r, func(c *change) (any, error) {
 		for i, name := range names {
 			if c.giveUpLost(name) {
@@ -152,7 +154,7 @@ func (s *Service) postRemovals(r *web.Request) (any, error) {
 // decodeServers reads a JSON array with an item for each of some servers. It counts them first,
 // since a long list of empty ones takes far more memory than its text.
 func decodeServers[T any](r *web.Request) (list []T, err error) {
-	if _, err = r.DecodeList(api.MaxServers, api.MaxEnrolmentBytes); err == nil {
+	if _, err = r.DecodeList(api.MaxListedServers, api.MaxEnrolmentBytes); err == nil {
 		err = r.Decode(&list, api.MaxEnrolmentBytes)
 	}
 	return list, err

@@ -11,10 +11,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/sleep"
-	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
-	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/state"
 )
@@ -22,13 +21,15 @@ import (
 const (
 	followEvery = 2 * time.Second
 	followWait  = 10 * time.Second
+	// followWaitEach is added for each server.
+	followWaitEach = 100 * time.Microsecond
 	// followPause comes between tenants, so that many cost the ledger no more than a hundred do.
 	followPause = 20 * time.Millisecond
 	// clockSlack covers a coordinator's reckoning of the ledger's time being off, and a change that is slow to be saved.
 	clockSlack = time.Minute
 )
 
-// follower keeps up with one tenant's verdicts. Its turn guards all but the atomic fields.
+// follower keeps up with one tenant's verdicts. Its turn guards all but the atomic fields and teller, which belongs to followAll.
 type follower struct {
 	turn *semaphore.Weighted
 	progress
@@ -45,6 +46,9 @@ type follower struct {
 	followed atomic.Uint64
 	dayEndMs atomic.Int64
 	epoch    atomic.Uint64
+	// census is the last, if the fleet is large.
+	census atomic.Pointer[census]
+	teller teller
 }
 
 func (s *Service) follower(tenant string) *follower {
@@ -67,21 +71,26 @@ func (s *Service) follow(ctx context.Context, tenant string, use func(*fold, led
 	}
 }
 
-func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, use func(*fold, ledger.Head) error) error {
+// present returns the tenant's head, and then a snapshot, which has every enrolment that a verdict up to it was made for.
+func (s *Service) present(ctx context.Context, tenant string) (ledger.Head, *catalog.Snapshot, error) {
 	before := s.Catalog.Snapshot().Timeline().LastEpoch()
 	head, err := s.Ledger.Head(ctx, tenant)
 	if err != nil {
-		return err
+		return head, nil, err
 	}
-	// Read after the head, the catalog has every enrolment that a verdict up to it was made for.
 	snapshot, err := s.syncWhole(ctx, tenant)
+	if err == nil && snapshot.Timeline().LastEpoch() != before { // The head's date may be of either epoch.
+		err = errOvertaken
+	}
+	return head, snapshot, err
+}
+
+func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, use func(*fold, ledger.Head) error) error {
+	head, snapshot, err := s.present(ctx, tenant)
 	if err != nil {
 		return err
 	}
 	folding := &fold{progress: &f.progress, tenant: tenant, snapshot: snapshot, calendar: calendarOf(snapshot.Timeline())}
-	if folding.calendar.LastEpoch() != before { // The head's date may be of either epoch.
-		return errOvertaken
-	}
 	folding.nowMs = folding.calendar.Latest(head.TimeMs)
 	folding.record = excusesToCount(snapshot, tenant, folding.nowMs)
 	folding.excuser = state.NewExcuser(folding.record)
@@ -96,7 +105,7 @@ func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, us
 	}
 	f.followed.Store(f.Seq)
 	f.dayEndMs.Store(folding.todayEndMs())
-	f.epoch.Store(before)
+	f.epoch.Store(folding.calendar.LastEpoch())
 	return use(folding, head)
 }
 
@@ -188,35 +197,11 @@ func (s *Service) endDays(ctx context.Context, f *fold, nowMs int64) error {
 		if len(ended.Accounts) == 0 && f.todayEndMs() <= nowMs {
 			continue
 		}
-		if _, err := s.store(ctx, f, &ended); err != nil {
+		if err := s.store(ctx, f, &ended); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// read calls take with each verdict that the query selects, for as long as it wants more. A redacted one has no record.
-func (s *Service) read(ctx context.Context, query ledger.Query, take func(ledger.Saved, *record.Record) (more bool, err error)) error {
-	for {
-		page, err := s.Ledger.Read(ctx, query)
-		if err != nil {
-			return err
-		}
-		for _, saved := range page.Saved {
-			var rec *record.Record
-			if !redaction.Is(saved.Body) {
-				if rec, err = verdict.Decode(saved); err != nil {
-					return err
-				}
-			}
-			if more, err := take(saved, rec); err != nil || !more {
-				return err
-			}
-		}
-		if query.After = page.Next; !page.More {
-			return nil
-		}
-	}
 }
 
 // followAll keeps every tenant's progress current, so that a question about it finds little to read.
@@ -229,19 +214,34 @@ func (s *Service) followAll(ctx context.Context) (err error) {
 	return err
 }
 
-// keepUp follows a tenant's new verdicts.
+// waitFor is how long it may take to bring so many servers up to date.
+func waitFor(servers int) time.Duration { return followWait + time.Duration(servers)*followWaitEach }
+
+// keepUp follows a tenant's new verdicts, and when a census is due, adds what it shows to the feed.
 func (s *Service) keepUp(ctx context.Context, tenant string) error {
-	ctx, cancel := context.WithTimeout(ctx, followWait)
+	snapshot, f := s.Catalog.Snapshot(), s.follower(tenant)
+	if unfinished.RevisionOf(snapshot, tenant) != 0 { // Other tenants must not wait for its list.
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, waitFor(servers.Count(snapshot, scoped(tenant, ""))))
 	defer cancel()
-	f := s.follower(tenant)
-	sameDay := s.Catalog.SteadyMs() < f.dayEndMs.Load() && s.Catalog.Snapshot().Timeline().LastEpoch() == f.epoch.Load()
-	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() && sameDay {
+	sameDay := s.Catalog.SteadyMs() < f.dayEndMs.Load() && snapshot.Timeline().LastEpoch() == f.epoch.Load()
+	censusDue := changeFeed.On(snapshot.Version()) && s.Catalog.SteadyMs() >= f.teller.dueMs
+	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() && sameDay && !censusDue {
 		return err
 	}
-	return s.follow(ctx, tenant, func(folded *fold, _ ledger.Head) (err error) {
-		if f.dueToStore() {
-			_, err = s.storeUntilNow(ctx, folded)
+	var taken *census
+	err := s.follow(ctx, tenant, func(folded *fold, _ ledger.Head) error {
+		if censusDue && taken == nil {
+			taken = s.takeCensus(f, folded)
 		}
-		return err
+		if f.dueToStore() {
+			return s.storeUntilNow(ctx, folded)
+		}
+		return nil
 	})
+	if taken != nil {
+		err = errors.Join(err, s.tell(ctx, &f.teller, taken))
+	}
+	return err
 }

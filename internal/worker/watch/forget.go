@@ -73,10 +73,10 @@ func (s *server) erased(as string) server {
 }
 
 func (s *Service) storeNow(ctx context.Context, tenant string) error {
-	return s.follow(ctx, tenant, func(f *fold, _ ledger.Head) (err error) {
-		if f.Today.FromMs != 0 {
-			_, err = s.storeUntilNow(ctx, f)
+	return s.follow(ctx, tenant, func(f *fold, _ ledger.Head) error {
+		if f.Today.FromMs == 0 {
+			return nil
 		}
-		return err
+		return s.storeUntilNow(ctx, f)
 	})
 }

@@ -149,11 +149,7 @@ func TestTheEvidenceAgainstAnErasedServerIsNotKept(t *testing.T) {
 			meanwhile(r)
 			endDay()
 
-			last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
-			require.NoError(t, err)
-			kept, err := last.Fold.unpack()
-			require.NoError(t, err)
-			assert.Equal(t, []string{removed.Stamp}, slices.Collect(maps.Keys(kept.Memories)))
+			assert.Equal(t, []string{removed.Stamp}, slices.Collect(maps.Keys(r.storedMemories())))
 			r.enrol("erased", "removed")
 			assert.Equal(t, []string{"removed"}, r.flags())
 		})

@@ -50,7 +50,7 @@ func TestAnotherCustomersEnrolmentMakesNoGap(t *testing.T) {
 func TestTheGapOfAServerThatTheSecondReleaseErasedIsListed(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
-	erased := day{FromMs: fromMs, Accounts: map[string]*account{"A": {Spells: []spell{{Standing: state.Standing{State: api.StateConfirmed}, Ms: dayMs / 4}}}}}
+	erased := day{FromMs: fromMs, Accounts: tableOf(map[string]*account{"A": {Spells: []spell{{Standing: state.Standing{State: api.StateConfirmed}, Ms: dayMs / 4}}}})}
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return erased.put(tx, page{dayMs: fromMs}.id(cobalt)) }))
 	r.fail(25 * time.Hour)
 	statement := facts(t, r.Service, "", fromMs, fromMs+dayMs)

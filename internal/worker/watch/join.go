@@ -13,7 +13,7 @@ import (
 	"regioncheck/internal/coordinator/web"
 )
 
-// A change costs time for every server that the tenant has, so agents that join together share one.
+// A new key is compared with that of every server that the tenant has, so agents that join together share one change.
 const (
 	joinPace  = 200 * time.Millisecond
 	joinBurst = 8
@@ -112,7 +112,7 @@ func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []joi
 		if err != nil {
 			return err
 		}
-		d := s.newDoor(c)
+		d := s.newDoor(c, joins)
 		d.whole = true // No server is saved without its token's use.
 		for i, join := range joins {
 			results[i].Value, results[i].Err = d.admit(join)
@@ -129,14 +129,20 @@ func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []joi
 type door struct {
 	*change
 	service *Service
-	keys    map[string]bool
-	used    map[string]api.FleetToken
+	// keys says of each that is joining whether a server has it.
+	keys map[string]bool
+	used map[string]api.FleetToken
 }
 
-func (s *Service) newDoor(c *change) *door {
-	d := &door{change: c, service: s, keys: make(map[string]bool, len(c.all)), used: map[string]api.FleetToken{}}
+func (s *Service) newDoor(c *change, joins []*api.FleetJoin) *door {
+	d := &door{change: c, service: s, keys: map[string]bool{}, used: map[string]api.FleetToken{}}
+	for _, join := range joins {
+		d.keys[join.Key] = false
+	}
 	for _, s := range c.all {
-		d.keys[s.Key] = true
+		if _, joining := d.keys[s.Key]; joining {
+			d.keys[s.Key] = true
+		}
 	}
 	return d
 }
@@ -147,7 +153,7 @@ func (d *door) admit(join *api.FleetJoin) (none api.Server, err error) {
 	if !known {
 		token, known = tokens.Read(d.Tx, id)
 	}
-	wanted, old := api.Server{Name: join.Name, Key: join.Key}, d.all[join.Name]
+	wanted, old := api.Server{Name: join.Name, Key: join.Key}, d.get(join.Name)
 	switch {
 	case known && old != nil && old.Key == join.Key:
 		return old.Server, nil
@@ -163,8 +169,10 @@ func (d *door) admit(join *api.FleetJoin) (none api.Server, err error) {
 		wanted.Placement = old.Placement
 	case token.Placement == nil:
 		return none, api.Refuse(api.CodeForbidden, "the join token admits only listed servers, and %.80q is not one", join.Name)
-	case len(d.all) >= api.MaxServers:
+	case d.count >= api.MaxServers:
 		return none, api.Refuse(api.CodeTooLarge, "a tenant can have %d servers", api.MaxServers)
+	case d.count >= api.LargeFleet && !inParts.On(d.Version()):
+		return none, inParts.Require(d.Version())
 	default:
 		wanted.Placement = *token.Placement
 	}
@@ -174,5 +182,5 @@ func (d *door) admit(join *api.FleetJoin) (none api.Server, err error) {
 	}
 	token.UsesLeft--
 	d.used[id], d.keys[join.Key] = token, true
-	return d.all[join.Name].Server, nil
+	return d.get(join.Name).Server, nil
 }

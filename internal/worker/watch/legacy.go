@@ -105,9 +105,9 @@ type datedProof struct {
 
 // outline returns as much of the progress as says which versions of servers it needs.
 func (l *legacyProgress) outline() progress {
-	p := progress{Seq: l.Seq, Edit: l.Edit, Memories: map[string]*state.Server{}, Today: l.Today, SettledMs: l.SettledMs, LatestMs: l.LatestMs}
+	p := progress{Seq: l.Seq, Edit: l.Edit, Memories: memories{}.Empty(), Today: l.Today, SettledMs: l.SettledMs, LatestMs: l.LatestMs}
 	for stamp, m := range l.Memories {
-		p.Memories[stamp] = &state.Server{RemovedMs: m.RemovedMs}
+		p.Memories.Set(stamp, &state.Server{RemovedMs: m.RemovedMs})
 	}
 	return p
 }
@@ -122,7 +122,7 @@ func (l *legacyProgress) fillIn(p *progress, t *timeline, excuser *state.Excuser
 				m.Confirmation.Border = b.Hash
 			}
 		}
-		p.Memories[stamp] = m
+		p.Memories.Set(stamp, m)
 	}
 }
 
@@ -192,12 +192,16 @@ func (l *legacyMemory) proofs() (all []state.Proof) {
 	return all
 }
 
-// legacy needs the Terms of the servers that are enrolled.
-func (p *progress) legacy(excuser *state.Excuser) *legacyProgress {
-	l := &legacyProgress{p.Seq, p.Edit, make(map[string]*legacyMemory, len(p.Memories)), p.Today, p.SettledMs, p.LatestMs}
+func (f *fold) legacy() *legacyProgress {
+	l := &legacyProgress{f.Seq, f.Edit, make(map[string]*legacyMemory, f.Memories.Len()), f.Today, f.SettledMs, f.LatestMs}
 	l.Today.Rules = 0
-	for stamp, m := range p.Memories {
-		l.Memories[stamp] = legacyOf(m, excuser.For(m.Terms.Region, stamp))
+	for stamp, s := range f.enrolments {
+		l.Memories[stamp] = legacyOf(f.peek(s), f.excuses(s))
+	}
+	for stamp, m := range f.Memories.All() {
+		if l.Memories[stamp] == nil {
+			l.Memories[stamp] = legacyOf(m, f.excuser.For("", stamp))
+		}
 	}
 	return l
 }

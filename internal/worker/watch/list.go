@@ -26,6 +26,11 @@ var (
 
 var errUnfinished = api.RetryLater(api.CodeUnavailable, time.Second, "a list of the tenant's servers is being saved")
 
+// timeToSave is four times what the parts of a list take on a quiet ledger.
+func timeToSave(servers int) time.Duration {
+	return time.Duration(servers/partSize) * 80 * time.Millisecond
+}
+
 // plan is all that one edit does to a tenant's servers.
 type plan struct {
 	Mark  mark      `json:"mark"`
@@ -105,6 +110,7 @@ func finishStored(tx *catalog.Tx, tenant string) error {
 	}
 	tx.By(p.By)
 	tx.Resume()
+	scaleAllowance(tx, tenant, len(p.Steps))
 	p.finish(tx, tenant)
 	watchers.Put(tx, tenant, struct{}{})
 	return nil

@@ -8,17 +8,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"regioncheck/api"
 	"regioncheck/internal/coordinator/web"
 )
 
-// getMetrics serves a tenant's status to its own Prometheus. Only flagged servers get a series each.
+// getMetrics serves a tenant's status to its own Prometheus. Only flagged servers get a series each, up to api.LargeFleet.
 func (s *Service) getMetrics(w http.ResponseWriter, r *web.Request) error {
 	if err := r.NeedTenant(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), followWait)
 	defer cancel()
-	status, err := s.status(ctx, r.Tenant)
+	taken, err := s.censusOf(ctx, r.Tenant)
+	if err != nil {
+		return err
+	}
+	status, err := s.statusIn(taken, api.FleetQuery{Flagged: true, Limit: api.LargeFleet})
 	if err != nil {
 		return err
 	}
@@ -42,9 +47,7 @@ func (s *Service) getMetrics(w http.ResponseWriter, r *web.Request) error {
 		}
 	}
 	for _, server := range status.Servers {
-		if server.Flagged {
-			flags.WithLabelValues(server.Region, server.Site, server.Name, string(server.State), string(server.Cause)).Set(1)
-		}
+		flags.WithLabelValues(server.Region, server.Site, server.Name, string(server.State), string(server.Cause)).Set(1)
 	}
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r.Request)
 	return nil

@@ -15,7 +15,6 @@ import (
 	"regioncheck/internal/geo"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
-	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/state"
 	"regioncheck/lab/world"
 )
@@ -189,13 +188,13 @@ func TestAServerWithoutItsDataIsFlagged(t *testing.T) {
 }
 
 func TestOneProcessThatAnswersAsAllOfCobaltsServers(t *testing.T) {
-	var all []*state.Server
+	var all []state.Sample
 	for _, site := range world.Sites() {
 		for range site.Servers {
 			s := state.New(state.Terms{Position: api.Point(site.Position), IntervalMs: 300_000}, 1)
 			s.Site = state.Site{Address: netip.MustParseAddr("192.0.2.1"), AddressMs: 1, AddressConfirmed: len(all)%7 > 0}
-			all = append(all, s)
+			all = append(all, s.Sample(&state.Excuses{}, 2))
 		}
 	}
-	assert.Len(t, state.Sharing(all, state.NewExcuser(excuse.Record{}), 2), 9000)
+	assert.Len(t, state.Sharing(all), 9000)
 }

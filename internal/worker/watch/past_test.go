@@ -258,10 +258,10 @@ func TestWhatTheSecondReleaseStoredIsCarriedOn(t *testing.T) {
 	silence := func(ms int64) *account {
 		return &account{Spells: []spell{{Standing: state.Standing{State: api.StateSilent, Cause: api.CauseNew}, Ms: ms}}}
 	}
-	yesterday := day{FromMs: fromMs, Accounts: map[string]*account{"A": silence(dayMs), "B": silence(hourMs)}}
+	yesterday := day{FromMs: fromMs, Accounts: tableOf(map[string]*account{"A": silence(dayMs), "B": silence(hourMs)})}
 	kept, err := pack(&legacyProgress{
 		SettledMs: today + hourMs, Memories: map[string]*legacyMemory{"A": {SettledMs: today + hourMs}, "B": {SettledMs: today + hourMs}},
-		Today: day{FromMs: today, Accounts: map[string]*account{"A": silence(hourMs), "B": silence(hourMs)}},
+		Today: day{FromMs: today, Accounts: tableOf(map[string]*account{"A": silence(hourMs), "B": silence(hourMs)})},
 	})
 	require.NoError(t, err)
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {

@@ -2,7 +2,7 @@ package watch
 
 import (
 	"cmp"
-	"maps"
+	"iter"
 	"slices"
 	"strings"
 
@@ -10,22 +10,37 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/worker/watch/compact"
 	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/state"
 )
 
 // progress is what follows from the tenant's verdicts up to Seq, and its edits up to Edit.
 type progress struct {
-	Seq  uint64 `json:"seq"`
-	Edit mark   `json:"edit,omitzero"`
-	// Memories are by stamp.
-	Memories map[string]*state.Server `json:"memories"`
+	Seq      uint64   `json:"seq"`
+	Edit     mark     `json:"edit,omitzero"`
+	Memories memories `json:"memories"`
 	// Every server's time is in Today up to SettledMs at least, and LatestMs at most.
 	Today     day   `json:"today"`
 	SettledMs int64 `json:"settled_ms"`
 	LatestMs  int64 `json:"latest_ms,omitzero"`
 	// Closings are the calendar's.
 	Closings []closing `json:"closings,omitempty"`
+}
+
+// memories are by stamp.
+type memories = compact.Table[state.Server, *state.Server]
+
+// glances yields the start of every memory, by stamp.
+func (p *progress) glances() iter.Seq2[string, state.Glance] {
+	return func(yield func(string, state.Glance) bool) {
+		var glance state.Glance
+		for stamp, record := range p.Memories.Records() {
+			if compact.MustDecode(record, &glance); !yield(stamp, glance) {
+				return
+			}
+		}
+	}
 }
 
 // fold deals a tenant's verdicts, edits and time to its servers, and keeps their accounts. It does no I/O, and has no rule
@@ -45,6 +60,8 @@ type fold struct {
 	excuser *state.Excuser
 	// rest is what todayEndMs last found.
 	rest span
+	// peeked is what peek last returned.
+	peeked state.Server
 }
 
 // advance comes before each verdict and edit.
@@ -67,7 +84,7 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 	now := f.enrolments[stamp]
 	if now == nil { // It goes to whatever has the name now.
 		now = f.latest[asked.Name]
-		if now == nil || f.Memories[now.Stamp] == nil || !asked.endedLately(f.LatestMs) {
+		if now == nil || !f.Memories.Has(now.Stamp) || !asked.endedLately(f.LatestMs) {
 			return nil
 		}
 	}
@@ -75,6 +92,7 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 	if err != nil {
 		return err
 	}
+	defer f.flush(now)
 	if f.enrolments[now.Stamp] == nil {
 		f.removed(now).Take(v, f.excuses(now))
 		return nil
@@ -112,6 +130,7 @@ func (f *fold) addRedacted(atMs int64, names []string) {
 		if s := f.latest[name]; s != nil && f.enrolments[s.Stamp] != nil {
 			m, _ := f.settle(s, f.LatestMs)
 			m.Unread(f.LatestMs)
+			f.flush(s)
 		}
 	}
 }
@@ -120,10 +139,10 @@ func (f *fold) excuses(s *server) *state.Excuses { return f.excuser.For(s.Region
 
 // memory returns that of an enrolled server, with its terms. One that 0.2.0 enrolled has no edit to begin it.
 func (f *fold) memory(s *server) *state.Server {
-	m := f.Memories[s.Stamp]
+	m := f.Memories.Get(s.Stamp)
 	if m == nil {
 		m = state.New(s.terms(), s.SinceMs)
-		f.Memories[s.Stamp] = m
+		f.Memories.Set(s.Stamp, m)
 	}
 	m.Terms = s.terms()
 	return m
@@ -138,11 +157,12 @@ func (f *fold) removed(s *server) *state.Server {
 
 // settle brings a server and its account up to a time.
 func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
-	m, a := f.memory(s), f.Today.Accounts[s.version()]
+	version := s.version()
+	m, a := f.memory(s), f.Today.Accounts.Get(version)
 	m.Wait(f.Today.FromMs)
 	if a == nil {
 		a = &account{FromMs: m.AtMs, Labels: s.Labels}
-		f.Today.Accounts[s.version()] = a
+		f.Today.Accounts.Set(version, a)
 	}
 	f.pass(s, m, min(toMs, s.unmarkedEndMs()), func(next state.Stretch) {
 		a.add(next, m, f.Today.After)
@@ -165,39 +185,6 @@ func (f *fold) pass(s *server, m *state.Server, toMs int64, count func(state.Str
 		m.Redraw(b.Border)
 	}
 	m.Pass(toMs, f.excuses(s), count)
-}
-
-// settleAll brings every account up to a time, and forgets the enrolments that 0.2.0 had ended by then.
-func (f *fold) settleAll(toMs int64) {
-	for stamp, s := range f.enrolments {
-		if s.Began.Number != 0 || s.SinceMs < toMs {
-			f.settle(s, toMs)
-		}
-		if s.unmarkedEndMs() <= toMs {
-			delete(f.Memories, stamp)
-			delete(f.enrolments, stamp)
-		}
-	}
-	maps.DeleteFunc(f.ended, func(_ string, s *server) bool { return !s.endedLately(toMs) })
-	f.SettledMs = toMs
-	f.LatestMs = max(f.LatestMs, toMs)
-}
-
-// enrolled returns the memories of all enrolled servers.
-func (f *fold) enrolled() []*state.Server {
-	all := make([]*state.Server, 0, len(f.enrolments))
-	for _, s := range f.enrolments {
-		all = append(all, f.memory(s))
-	}
-	return all
-}
-
-func (f *fold) compare(nowMs int64) {
-	all := f.enrolled()
-	for i, neighbours := range state.CompareAll(all, f.excuser, nowMs) {
-		all[i].Compare(neighbours)
-	}
-	maps.DeleteFunc(f.Memories, func(stamp string, m *state.Server) bool { return f.enrolments[stamp] == nil && !awaitsReturn(m, nowMs) })
 }
 
 // close makes Today whole up to a time, or as far as it has come if that is later.

@@ -3,7 +3,6 @@ package watch
 import (
 	"context"
 	"errors"
-	"maps"
 	"path"
 	"slices"
 	"time"
@@ -115,8 +114,8 @@ func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) 
 	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.all)) {
-		each := c.all[name]
+	for _, each := range servers.All(tx.Snapshot(), scoped(c.tenant, "")) {
+		name := each.Name
 		if !ended.has(each, each.Key) && !ended.has(each, anyKey) {
 			continue
 		}
@@ -132,7 +131,7 @@ func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) 
 
 // giveUpLost ends the loss of a server that a recovery has removed, and reports whether it had one.
 func (c *change) giveUpLost(name string) bool {
-	lost := c.all[name] == nil && servers.IsLost(c.Snapshot(), scoped(c.tenant, name))
+	lost := c.get(name) == nil && servers.IsLost(c.Snapshot(), scoped(c.tenant, name))
 	if lost {
 		servers.Mend(c.Tx, scoped(c.tenant, name))
 	}

@@ -212,7 +212,7 @@ func (c *change) keepSuspended(name string) bool {
 		return false
 	}
 	id, was := c.suspensionOf(old)
-	next := c.all[name]
+	next := c.get(name)
 	if id == "" || next == nil {
 		c.endSuspension(old)
 		return false

@@ -9,14 +9,15 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/worker/watch/compact"
 	"regioncheck/internal/worker/watch/state"
 )
 
 const (
 	// removedKeptMs is how long a memory that holds no evidence is kept.
 	removedKeptMs = dayMs
-	// mostMemories bounds the memories of a tenant that keeps removing servers and adding others.
-	mostMemories = 2 * api.MaxServers
+	// mostMemories bounds the memories of a tenant that keeps removing servers and adding others. A large one may have twice its servers.
+	mostMemories = 2 * api.LargeFleet
 	// mostRecalls is how many reads find the removed versions.
 	mostRecalls = 32
 )
@@ -28,25 +29,29 @@ func awaitsReturn(m *state.Server, nowMs int64) bool {
 
 // makeRoom keeps the memories to a number. Those without evidence go first, and then those that were removed first.
 func (p *progress) makeRoom(most int) {
-	if len(p.Memories) <= most {
+	if p.Memories.Len() <= most {
 		return
 	}
-	var clean, accused []string
-	for stamp, m := range p.Memories {
-		switch {
-		case m.RemovedMs == 0:
-		case m.Accused():
-			accused = append(accused, stamp)
-		default:
-			clean = append(clean, stamp)
+	type removal struct {
+		stamp string
+		atMs  int64
+	}
+	var clean, accused []removal
+	var m state.Server
+	for stamp, glance := range p.glances() {
+		if glance.RemovedMs == 0 {
+			continue
+		}
+		if compact.MustDecode(p.Memories.Record(stamp), &m); m.Accused() {
+			accused = append(accused, removal{stamp, m.RemovedMs})
+		} else {
+			clean = append(clean, removal{stamp, m.RemovedMs})
 		}
 	}
-	for _, stamps := range [][]string{clean, accused} {
-		slices.SortFunc(stamps, func(a, b string) int {
-			return cmp.Or(cmp.Compare(p.Memories[a].RemovedMs, p.Memories[b].RemovedMs), cmp.Compare(a, b))
-		})
-		for _, stamp := range stamps[:min(len(stamps), len(p.Memories)-most)] {
-			delete(p.Memories, stamp)
+	for _, some := range [][]removal{clean, accused} {
+		slices.SortFunc(some, func(a, b removal) int { return cmp.Or(cmp.Compare(a.atMs, b.atMs), cmp.Compare(a.stamp, b.stamp)) })
+		for _, each := range some[:min(len(some), p.Memories.Len()-most)] {
+			p.Memories.Delete(each.stamp)
 		}
 	}
 }
@@ -68,7 +73,7 @@ func (s *Service) recallRemoved(ctx context.Context, tenant string, t *timeline,
 func (s *Service) dropErased(ctx context.Context, tenant string, p *progress) error {
 	return s.eachRemoved(ctx, tenant, p, func(_ string, former *server) {
 		if former.ErasedAs != "" {
-			delete(p.Memories, former.Stamp)
+			p.Memories.Delete(former.Stamp)
 		}
 	})
 }
@@ -76,7 +81,7 @@ func (s *Service) dropErased(ctx context.Context, tenant string, p *progress) er
 // eachRemoved visits the last version of each removed server that the progress remembers, among others.
 func (s *Service) eachRemoved(ctx context.Context, tenant string, p *progress, visit func(string, *server)) error {
 	var times []int64
-	for _, m := range p.Memories {
+	for _, m := range p.glances() {
 		if m.RemovedMs != 0 {
 			times = append(times, m.RemovedMs)
 		}

@@ -51,6 +51,9 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 	if err != nil {
 		return nil, err
 	}
+	if count := servers.Count(snapshot, scoped(tenant, "")); count > api.MaxListedServers {
+		return nil, api.Refuse(api.CodeTooLarge, "a report covers at most %d servers, and the tenant has %d: take a statement for each label", api.MaxListedServers, count)
+	}
 	days := calendarOf(snapshot.Timeline())
 	former, earlier, endMs, err := s.formerIn(ctx, tenant, days, fromMs, toMs)
 	if err != nil {

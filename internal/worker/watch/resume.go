@@ -1,23 +1,17 @@
 package watch
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"regioncheck/api"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/worker/watch/state"
-)
-
-// Progress is stored for each statement that ends now, each day, and after storeAfter verdicts or storeAfterEach for each
-// server, whichever is more, or after storeAfterEdits. A coordinator that starts, or goes back, reads no more than that.
-const (
-	storeAfter      = 10_000
-	storeAfterEach  = 5
-	storeAfterEdits = 200
 )
 
 // All are kept by tenant.
@@ -31,6 +25,8 @@ var (
 // errOvertaken says that a follower must look at the ledger again.
 var errOvertaken = errors.New("another coordinator has stored its progress meanwhile")
 
+var errLostPart = errors.New("the ledger lacks a part of what was stored of the tenant's servers")
+
 var dropsLegacy = version.Since(version.V2, "servers' states that wrong clocks cannot disturb")
 
 // stored has a progress as Fold, as Legacy, or as both. Releases up to 0.5.1 read and write only the second.
@@ -40,21 +36,12 @@ type stored struct {
 	SettledMs int64                  `json:"settled_ms"`
 	Fold      packed[progress]       `json:"fold,omitzero"`
 	Legacy    packed[legacyProgress] `json:"progress,omitzero"`
+	// From cluster version 2, the tables in Fold are empty, and these say where they are.
+	Memories layout `json:"memories,omitzero"`
+	Accounts layout `json:"accounts,omitzero"`
 }
 
-func (f *fold) stored() (kept stored, err error) {
-	kept = stored{Place: place{f.Seq, f.Today.FromMs}, SettledMs: f.SettledMs}
-	if !dropsLegacy.On(f.snapshot.Version()) {
-		f.enrolled() // This gives each memory its terms.
-		if kept.Legacy, err = pack(f.legacy(f.excuser)); err != nil {
-			return kept, err
-		}
-	}
-	kept.Fold, err = pack(f.progress)
-	return kept, err
-}
-
-// today returns the day that it had reached.
+// today returns the day that it had reached, without any accounts that are in parts.
 func (kept *stored) today() (*day, error) {
 	type onlyToday struct {
 		Today day `json:"today"`
@@ -67,6 +54,7 @@ func (kept *stored) today() (*day, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.Today.Parts = kept.Accounts
 	return &p.Today, nil
 }
 
@@ -81,6 +69,8 @@ type seal struct {
 	Seq       uint64 `json:"seq"`
 	Edit      uint64 `json:"edit"`
 	SettledMs int64  `json:"settled_ms"`
+	// Place is 0 or 1, and begins the ids of its parts.
+	Place int `json:"place,omitzero"`
 }
 
 func sealOf(snapshot *catalog.Snapshot, tenant string) seal {
@@ -127,6 +117,9 @@ func (s *Service) resume(ctx context.Context, f *follower, at *fold, head ledger
 
 // load takes up the stored progress.
 func (s *Service) load(ctx context.Context, f *follower, at *fold, head ledger.Head) error {
+	f.progress, f.timeline = progress{}, nil // There may be no room for two.
+	ctx, cancel := forWholeFleet(ctx, servers.Count(at.snapshot, scoped(at.tenant, "")))
+	defer cancel()
 	if err := s.migrateProgress(ctx, at.tenant, at.nowMs); err != nil {
 		return err
 	}
@@ -134,71 +127,54 @@ func (s *Service) load(ctx context.Context, f *follower, at *fold, head ledger.H
 	if err != nil {
 		return err
 	}
-	next := new(progress)
+	next := &progress{Memories: memories{}.Empty(), Today: day{Accounts: accounts{}.Empty()}}
 	switch {
 	case kept.Fold.Zstd != nil:
-		next, err = kept.Fold.unpack()
+		next, err = s.unpackProgress(ctx, at.tenant, kept)
 	case kept.Legacy.Zstd != nil:
 		next, err = s.migrateLegacy(ctx, at, kept.Legacy)
 	}
 	if err != nil {
 		return err
 	}
-	if next.Memories == nil {
-		next.Memories = map[string]*state.Server{}
-	}
-	f.progress, f.timeline, f.seal = *next, nil, sealOf(at.snapshot, at.tenant)
+	f.progress, f.seal = *next, sealOf(at.snapshot, at.tenant)
 	if f.Seq > head.Seq || f.Edit.Number > lastEdit(at.snapshot, at.tenant).Number {
 		return errOvertaken
 	}
 	return nil
 }
 
-// dueToStore reports whether the stored progress is far behind.
-func (f *follower) dueToStore() bool {
-	return f.Seq >= f.seal.Seq+uint64(max(storeAfter, storeAfterEach*len(f.Memories))) || f.Edit.Number >= f.seal.Edit+storeAfterEdits
-}
-
-// store saves the tenant's progress, in one step with any day that it has just ended. The caller has the follower's turn.
-func (s *Service) store(ctx context.Context, folded *fold, ended *day) (kept stored, err error) {
-	tenant := folded.tenant
-	f := s.follower(tenant)
-	defer func() {
-		if err != nil {
-			f.progress = progress{} // It is closed, and might be taken for stored.
-		}
-	}()
-	idle := len(f.enrolments)+len(f.ended)+len(f.edits)+len(f.Today.Accounts) == 0
-	if idle { // Nobody follows the tenant after this.
-		if err := s.dropErased(ctx, tenant, &f.progress); err != nil {
-			return kept, err
-		}
+// unpackProgress reads a Fold, and its parts if it has any.
+func (s *Service) unpackProgress(ctx context.Context, tenant string, kept stored) (*progress, error) {
+	p, err := kept.Fold.unpack()
+	if err != nil {
+		return nil, err
 	}
-	if kept, err = folded.stored(); err != nil {
-		return kept, err
-	}
-	next := seal{rand.Text(), f.Seq, f.Edit.Number, f.SettledMs}
-	err = s.Catalog.Update(ctx, func(tx *catalog.Tx) (err error) {
-		if last, _ := seals.Read(tx, tenant); last != f.seal {
-			return errOvertaken
-		}
-		if ended != nil {
-			err = ended.put(tx, folded.calendar.pageAt(ended.FromMs).id(tenant))
-		}
-		if idle && f.revision == watchers.RevisionOf(tx.Snapshot(), tenant) {
-			watchers.Read(tx, tenant)
-			watchers.Delete(tx, tenant)
-		}
-		storedProgress.Put(tx, tenant, kept)
-		seals.Put(tx, tenant, next)
-		return err
+	var both errgroup.Group
+	both.Go(func() error { return kept.Memories.read(ctx, s.Catalog, kept.Memories.everyPart(), p.Memories.Loader) })
+	both.Go(func() error {
+		return kept.Accounts.read(ctx, s.Catalog, kept.Accounts.everyPart(), p.Today.Accounts.Loader)
 	})
-	f.seal = next
-	return kept, err
+	return p, s.unlessLost(ctx, tenant, kept, both.Wait())
 }
 
-// storeUntilNow closes the fold at its head, and saves it.
-func (s *Service) storeUntilNow(ctx context.Context, f *fold) (stored, error) {
-	f.close(f.nowMs)
-	return s.store(ctx, f, nil)
+// unlessLost passes on the error of reading a progress's parts. But if some are missing and no store has replaced them, trying again is of no use.
+func (s *Service) unlessLost(ctx context.Context, tenant string, kept stored, failure error) error {
+	if !errors.Is(failure, errOvertaken) {
+		return failure
+	}
+	latest, _, err := storedProgress.Get(ctx, s.Catalog, tenant)
+	if err == nil && latest.Accounts == kept.Accounts {
+		return errLostPart
+	}
+	return cmp.Or(err, failure)
+}
+
+// forWholeFleet is the context for loading or storing so many servers. If they are many, that goes on when its caller leaves,
+// or no caller might wait for long enough.
+func forWholeFleet(ctx context.Context, servers int) (context.Context, context.CancelFunc) {
+	if servers <= api.LargeFleet {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(context.WithoutCancel(ctx), waitFor(servers))
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"log/slog"
+	"maps"
 	"net/http/httptest"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ import (
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/compact"
+	"regioncheck/internal/worker/watch/state"
 )
 
 const (
@@ -117,7 +120,41 @@ func newRigOn(tb testing.TB, store *catalogtest.Store) *rig {
 // coordinator returns a service that has just started on the same ledger.
 func (r *rig) coordinator() *Service {
 	answers := func(context.Context) error { return nil }
-	return New(Config{Ledger: r, Catalog: catalog.New(r.store), Checks: r, Keys: r.ring, Probe: answers, Log: slog.New(slog.DiscardHandler)})
+	s := New(Config{Ledger: r, Catalog: catalog.New(r.store), Checks: r, Keys: r.ring, Probe: answers, Log: slog.New(slog.DiscardHandler)})
+	s.partRecords = 2 // So even a few servers take several parts, and an index.
+	return s
+}
+
+func (s *Service) status(ctx context.Context, tenant string) (*api.FleetStatus, error) {
+	taken, err := s.censusOf(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	return s.statusIn(taken, api.FleetQuery{})
+}
+
+func tableOf[T any, V compact.Value[T]](values map[string]V) compact.Table[T, V] {
+	table := compact.Table[T, V]{}.Empty()
+	for key, value := range values {
+		table.Set(key, value)
+	}
+	return table
+}
+
+// put saves a day as releases up to 0.5.1 did.
+func (d *day) put(tx *catalog.Tx, id string) error {
+	whole, err := pack(d)
+	days.Put(tx, id, whole)
+	return err
+}
+
+// storedMemories are those of the last stored progress, by stamp.
+func (r *rig) storedMemories() map[string]*state.Server {
+	last, _, err := storedProgress.Get(r.t.Context(), r.Catalog, cobalt)
+	require.NoError(r.t, err)
+	kept, err := r.unpackProgress(r.t.Context(), cobalt, last)
+	require.NoError(r.t, err)
+	return maps.Collect(kept.Memories.All())
 }
 
 func (r *rig) NowMs() int64 { return r.nowMs.Load() }

@@ -21,7 +21,7 @@ import (
 
 var (
 	// servers are kept by tenant and name.
-	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: 5 * api.MaxServers}).ListedAs(listEdits).
+	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: api.MaxServers + 2*api.LargeFleet}).ListedAs(listEdits).
 		Audited(api.ChangeServer, func(id string, s *server) catalog.Shown {
 			return catalog.Shown{Tenant: path.Dir(id), Name: s.Name, Value: s.Server}
 		})
@@ -63,6 +63,9 @@ type server struct {
 	// OldSeconds is the interval that the agent was told, if it asked before that was shortened at the steady time ShortenedMs.
 	OldSeconds  int   `json:"old_seconds,omitzero"`
 	ShortenedMs int64 `json:"shortened_ms,omitzero"`
+	// Unpolled says that it was enrolled into a large fleet. Its agent's polls would cost several times what its checks do, so
+	// it learns of another interval only at its next check. An agent with data asks for its slots all the same.
+	Unpolled bool `json:"unpolled,omitzero"`
 	// Stated is the last enrolment that added or changed it, from cluster version 2 on.
 	Stated statedTerms `json:"stated,omitzero"`
 }
@@ -89,7 +92,7 @@ func (s *server) unmarkedEndMs() int64 {
 func (s *server) terms() state.Terms {
 	return state.Terms{
 		Enrolment: s.Stamp, Key: s.Key, Region: s.Region, Position: s.Position, Data: s.Data, ExpectAddress: s.ExpectAddress,
-		IntervalMs: s.Interval().Milliseconds(), ShortenedMs: s.ShortenedMs, OldIntervalMs: 1000 * int64(s.OldSeconds),
+		IntervalMs: s.Interval().Milliseconds(), ShortenedMs: s.ShortenedMs, OldIntervalMs: 1000 * int64(s.OldSeconds), Unpolled: s.Unpolled && s.Data == "",
 	}
 }
 

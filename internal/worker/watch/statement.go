@@ -1,13 +1,14 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
@@ -16,14 +17,8 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/worker/removal"
+	"regioncheck/internal/worker/watch/compact"
 	"regioncheck/internal/worker/watch/wording"
-)
-
-// A statement that ends now stores the progress. A tenant's may store so many servers' a second, and so many at once.
-// Beyond that one ends where the last did.
-const (
-	storedEachSecond = 100
-	storedAtOnce     = 10 * api.MaxServers
 )
 
 // mostAhead is how long after its signing a period may end, since coordinators date edits by their own reckoning of the time.
@@ -84,33 +79,13 @@ func periodOf(values url.Values, nowMs int64) (fromMs, toMs int64, err error) {
 
 // statement adds up the days between two dates. One that ends today is brought up to the moment of the read.
 func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, toMs int64) (*api.Statement, error) {
-	var kept stored
-	var head ledger.Head
-	var snapshot *catalog.Snapshot
-	var days *calendar
-	var countedMs int64
-	err := s.follow(ctx, tenant, func(f *fold, at ledger.Head) (err error) {
-		head, snapshot, days = at, f.snapshot, f.calendar
-		kept, countedMs = stored{}, cmp.Or(f.Today.FromMs, f.nowMs)-1 // This runs again if another coordinator overtakes it.
-		switch closing, open := days.closing(span{fromMs, toMs}); {
-		case f.Today.FromMs == 0:
-		case toMs%dayMs != 0 || toMs > days.pageAt(f.Today.FromMs).dayMs:
-			kept, err = s.storeToday(ctx, f)
-		case open:
-			f.Closings = append(f.Closings, closing)
-			_, err = s.storeUntilNow(ctx, f)
-		}
-		return err
-	})
+	b, err := s.basisOf(ctx, tenant, label, span{fromMs, toMs})
 	if err != nil {
 		return nil, err
 	}
-	pages := slices.DeleteFunc(days.pagesOf(span{fromMs, toMs}, never), func(p page) bool { return p.FromMs > countedMs })
-	var today *day
-	if kept.Place.DayFromMs != 0 {
-		if today, err = kept.today(); err != nil {
-			return nil, err
-		}
+	head, snapshot, days, today := b.head, b.snapshot, b.calendar, b.today
+	pages := slices.DeleteFunc(days.pagesOf(span{fromMs, toMs}, never), func(p page) bool { return p.FromMs >= b.todayFromMs })
+	if today != nil {
 		pages = days.pagesSince(fromMs, today.ToMs)
 		toMs = days.DateOf(today.ToMs)
 	}
@@ -153,18 +128,21 @@ func (s *Service) addUp(ctx context.Context, tenant string, sum *total, pages []
 	for _, p := range pages {
 		d := today
 		if today == nil || p.id(tenant) != sum.calendar.pageAt(today.FromMs).id(tenant) {
-			if d, err = s.storedDay(ctx, p.id(tenant)); err != nil {
+			if d, err = s.storedDay(ctx, p.id(tenant), sum.label); err != nil {
 				return err
 			}
 		}
 		if d != nil {
 			count := d.enrolments()
+			if count > api.MaxListedServers {
+				return api.Refuse(api.CodeTooLarge, "a statement covers at most %d servers, and this one has %d: take a label", api.MaxListedServers, count)
+			}
 			if read += count; read+count*int(max(0, sum.dates.ToMs-p.dayMs-1)/dayMs) > s.serverDays {
-				return api.Refuse(api.CodeTooLarge, "with %d servers, whatever their labels, a statement covers at most %d days", count, s.serverDays/count)
+				return api.Refuse(api.CodeTooLarge, "with %d servers, a statement covers at most %d days", count, s.serverDays/count)
 			}
 		}
 		if sum.add(p, d); sum.parts > 2*s.reportRows {
-			return api.Refuse(api.CodeTooLarge, "the period has over %d versions of servers: take a shorter one, or a label", 2*s.reportRows)
+			return s.tooManyVersions()
 		}
 	}
 	if sum.parts == 0 {
@@ -173,52 +151,88 @@ func (s *Service) addUp(ctx context.Context, tenant string, sum *total, pages []
 	return nil
 }
 
-// storeToday returns a stored progress that is closed now, or else lately.
-func (s *Service) storeToday(ctx context.Context, f *fold) (stored, error) {
-	tenant := f.tenant
-	own := s.follower(tenant)
-	if own.statements.AllowN(time.Now(), min(len(f.Today.Accounts)+1, storedAtOnce)) || f.Today.ToMs == 0 {
-		return s.storeUntilNow(ctx, f)
-	}
-	kept, _, err := storedProgress.Get(ctx, s.Catalog, tenant)
-	if err != nil {
-		return kept, err
-	}
-	// A later one could be past the head that the statement is signed for.
-	snapshot, err := s.Catalog.Sync(ctx)
-	if err == nil && sealOf(snapshot, tenant) != own.seal {
-		err = errOvertaken
-	}
-	return kept, err
-}
-
-// storedDay returns nil if there is no such day.
-func (s *Service) storedDay(ctx context.Context, id string) (*day, error) {
+// storedDay returns a day with at least the accounts that have a label, or nil if there is no such day.
+func (s *Service) storedDay(ctx context.Context, id, label string) (*day, error) {
 	stored, found, err := days.Get(ctx, s.Catalog, id)
 	if err != nil || !found {
 		return nil, err
 	}
-	return stored.unpack()
+	d, err := stored.unpack()
+	if err != nil {
+		return nil, err
+	}
+	if err = s.loadAccounts(ctx, d, label); errors.Is(err, errOvertaken) { // Nothing replaces a day.
+		err = errLostPart
+	}
+	return d, err
+}
+
+// loadAccounts reads those of a day's parts that have a label.
+func (s *Service) loadAccounts(ctx context.Context, d *day, label string) error {
+	numbers, err := d.Parts.partsWith(ctx, s.Catalog, label)
+	if err != nil {
+		return err
+	}
+	var loaded atomic.Int64
+	return d.Parts.read(ctx, s.Catalog, numbers, func() func(string, []byte) error {
+		load := d.Accounts.Loader()
+		return func(version string, record []byte) error {
+			var labels labelsOfAccount
+			if err := compact.Decode(record, &labels); err != nil || !labels.have(label) {
+				return err
+			}
+			if loaded.Add(1) > 2*int64(s.reportRows) {
+				return s.tooManyVersions()
+			}
+			return load(version, record)
+		}
+	})
+}
+
+func (s *Service) tooManyVersions() error {
+	return api.Refuse(api.CodeTooLarge, "the period has over %d versions of servers: take a shorter one, or a label", 2*s.reportRows)
 }
 
 // name finds the version of each part.
 func (s *Service) name(ctx context.Context, snapshot *catalog.Snapshot, tenant string, fromMs int64, histories map[string]*history) error {
-	parts := map[string][]*part{}
+	versions := map[string]*server{}
 	for _, h := range histories {
 		for _, p := range h.parts {
-			parts[p.version] = append(parts[p.version], p)
+			versions[p.version] = nil
 		}
 	}
-	visit := func(_ string, version *server) {
-		for _, p := range parts[version.version()] {
-			p.know(version)
+	err := s.findVersions(ctx, snapshot, tenant, fromMs, versions)
+	for _, h := range histories {
+		for _, p := range h.parts {
+			if found := versions[p.version]; found != nil {
+				p.know(found)
+			}
 		}
-		delete(parts, version.version())
+	}
+	return err
+}
+
+// findVersions fills in a map whose keys are versions, most of which were in force at a steady time or later.
+func (s *Service) findVersions(ctx context.Context, snapshot *catalog.Snapshot, tenant string, fromMs int64, versions map[string]*server) error {
+	stamps, left := make(map[string]bool, len(versions)), len(versions)
+	for version := range versions {
+		stamps[stampOf(version)] = true
+	}
+	visit := func(_ string, each *server) {
+		if !stamps[each.Stamp] {
+			return
+		}
+		if known, wanted := versions[each.version()]; wanted && known == nil {
+			versions[each.version()] = each
+			left--
+		}
 	}
 	for id, current := range servers.All(snapshot, scoped(tenant, "")) {
-		visit(id, current)
+		if visit(id, current); left == 0 {
+			return nil
+		}
 	}
-	if err := s.eachFormer(ctx, tenant, fromMs-clockSlack.Milliseconds(), visit); err != nil || len(parts) == 0 {
+	if err := s.eachFormer(ctx, tenant, fromMs-clockSlack.Milliseconds(), visit); err != nil || left == 0 {
 		return err
 	}
 	// If verdicts expired uncounted, or clocks were ahead before version 2, a version is counted for longer than its end is dated.

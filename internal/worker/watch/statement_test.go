@@ -263,11 +263,7 @@ func TestErasingAServerTakesItsNameFromStatementsAndNotItsIncidents(t *testing.T
 	assert.Equal(t, map[api.ServerState]int64{api.StateOutside: interval.Milliseconds()}, statement.StateMs)
 	assert.Equal(t, []string{api.ErasedServer, ""}, []string{statement.Incidents[0].Server, statement.Incidents[0].Challenge})
 
-	last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
-	require.NoError(t, err)
-	kept, err := last.Fold.unpack()
-	require.NoError(t, err)
-	for _, m := range kept.Memories {
+	for _, m := range r.storedMemories() {
 		assert.Equal(t, state.Site{Refuted: true}, m.Site, "nothing says where it was")
 	}
 	_, followed := watchers.Get(r.Catalog.Snapshot(), cobalt)

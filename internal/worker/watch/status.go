@@ -2,111 +2,118 @@ package watch
 
 import (
 	"cmp"
-	"context"
-	"maps"
+	"encoding/base64"
+	"net/url"
 	"slices"
+	"sort"
+	"strconv"
+	"strings"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/ledger"
-	"regioncheck/internal/worker/watch/state"
 )
 
 func (s *Service) getStatus(r *web.Request) (any, error) {
-	query, err := r.Query("site", "state", "flagged")
+	values, err := r.Query("site", "state", "flagged", "after", "limit")
 	if err != nil {
 		return nil, err
 	}
-	site, state, onlyFlagged := query.Get("site"), api.ServerState(query.Get("state")), query.Get("flagged")
-	if state != "" && !slices.Contains(api.ServerStates, state) {
-		return nil, api.Refuse(api.CodeBadRequest, "the state %.40q is not one of %v", state, api.ServerStates)
-	}
-	if !slices.Contains([]string{"", "true", "false"}, onlyFlagged) {
-		return nil, api.Refuse(api.CodeBadRequest, "flagged is true or false")
-	}
-	status, err := s.status(r.Context(), r.Tenant)
+	query, err := fleetQueryOf(values)
 	if err != nil {
 		return nil, err
 	}
-	if site != "" {
-		i := slices.IndexFunc(status.Sites, func(s api.SiteStatus) bool { return spelling.Same(s.Site, site) })
+	taken, err := s.censusOf(r.Context(), r.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	return s.statusIn(taken, query)
+}
+
+func fleetQueryOf(values url.Values) (query api.FleetQuery, err error) {
+	query = api.FleetQuery{Site: values.Get("site"), State: api.ServerState(values.Get("state")), Flagged: values.Get("flagged") == "true", After: values.Get("after")}
+	if query.State != "" && !slices.Contains(api.ServerStates, query.State) {
+		return query, api.Refuse(api.CodeBadRequest, "the state %.40q is not one of %v", query.State, api.ServerStates)
+	}
+	if !slices.Contains([]string{"", "true", "false"}, values.Get("flagged")) {
+		return query, api.Refuse(api.CodeBadRequest, "flagged is true or false")
+	}
+	if values.Has("limit") {
+		query.Limit, err = strconv.Atoi(values.Get("limit"))
+		if err != nil || query.Limit < 1 || query.Limit > api.LargeFleet {
+			return query, api.Refuse(api.CodeBadRequest, "limit is a number from 1 to %d", api.LargeFleet)
+		}
+	}
+	return query, nil
+}
+
+// A bookmark is the region, site and name of the last server on a page.
+type bookmark [3]string
+
+func (b bookmark) String() string {
+	return base64.RawURLEncoding.EncodeToString([]byte(strings.Join(b[:], "\n")))
+}
+
+func parseBookmark(text string) (b bookmark, err error) {
+	decoded, err := base64.RawURLEncoding.DecodeString(text)
+	if fields := strings.Split(string(decoded), "\n"); err == nil && len(fields) == len(b) {
+		return bookmark(fields), nil
+	} else if text != "" {
+		return b, api.Refuse(api.CodeBadRequest, "after must be the next of an earlier page")
+	}
+	return b, nil
+}
+
+// statusIn answers a query from a census.
+func (s *Service) statusIn(c *census, query api.FleetQuery) (*api.FleetStatus, error) {
+	after, err := parseBookmark(query.After)
+	if err != nil {
+		return nil, err
+	}
+	status := c.summary
+	if query.Site != "" {
+		key := spelling.Key(query.Site)
+		i := slices.IndexFunc(status.Sites, func(s api.SiteStatus) bool { return spelling.Key(s.Site) == key })
 		if i < 0 {
-			return nil, api.Refuse(api.CodeNotFound, "there is no site %.80q", site)
+			return nil, api.Refuse(api.CodeNotFound, "there is no site %.80q", query.Site)
 		}
-		site = status.Sites[i].Site
+		query.Site = status.Sites[i].Site
 	}
-	status.Servers = slices.DeleteFunc(status.Servers, func(s api.ServerStatus) bool {
-		return site != "" && s.Site != site || state != "" && s.State != state || onlyFlagged == "true" && !s.Flagged
-	})
-	return status, nil
+	snapshot, limit := s.Catalog.Snapshot(), cmp.Or(query.Limit, s.largeFleet)
+	for site, each := range c.matching(query, after) {
+		if len(status.Servers) == limit {
+			last := status.Servers[limit-1]
+			status.Next = bookmark{last.Region, last.Site, last.Name}.String()
+			break
+		}
+		// One that has been removed since a large fleet's census may have been erased too.
+		if !s.isLarge(c.size) || servers.RevisionOf(snapshot, scoped(status.Tenant, each.Name)) != 0 {
+			status.Servers = append(status.Servers, c.shown(each, site))
+		}
+	}
+	if status.Next != "" && query.Limit == 0 { // The caller may not know of pages, and would take a part for the whole.
+		return nil, api.Refuse(api.CodeTooLarge, "over %d servers match: choose a site or a state, or read pages with limit and after", limit)
+	}
+	return &status, nil
 }
 
-func (s *Service) status(ctx context.Context, tenant string) (status *api.FleetStatus, err error) {
-	err = s.follow(ctx, tenant, func(f *fold, _ ledger.Head) error {
-		status = f.status()
-		joinSites(status)
-		return nil
-	})
-	return status, err
-}
-
-// standings returns how some enrolled servers stand now. Unlike their accounts, it compares them at once.
-func (f *fold) standings(all []*server) []state.Standing {
-	// Before version 2 steady time can go back. The fold then waits for it, and cannot tell how old a check is.
-	waits := f.LatestMs > f.nowMs+mostAhead.Milliseconds()
-	excuser := f.excuser
-	if !waits {
-		excuser = state.NewExcuser(excusesOf(f.snapshot, f.tenant, f.nowMs))
-	}
-	copies := make([]*state.Server, len(all))
-	for i, s := range all {
-		copies[i] = f.memory(s).Copy()
-		f.pass(s, copies[i], f.nowMs, func(state.Stretch) {})
-	}
-	found := make([]state.Standing, len(all))
-	for i, neighbours := range state.CompareAll(copies, excuser, f.nowMs) {
-		copies[i].Neighbours = neighbours
-		found[i] = copies[i].Standing(copies[i].AtMs, excuser.For(all[i].Region, all[i].Stamp))
-		if waits && !found[i].Flagged() {
-			found[i] = state.Standing{State: api.StateUnprovable, Cause: api.CauseOutage}
-		}
-	}
-	return found
-}
-
-// status is of the servers as the fold has them. The snapshot may have later edits.
-func (f *fold) status() *api.FleetStatus {
-	all := slices.DeleteFunc(slices.Collect(maps.Values(f.enrolments)), func(s *server) bool { return s.unmarkedEndMs() != never })
-	slices.SortFunc(all, func(a, b *server) int {
-		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name))
-	})
-	status := &api.FleetStatus{Tenant: f.tenant, At: f.calendar.date(f.nowMs), Seq: f.Seq, Tally: newTally(), Servers: make([]api.ServerStatus, len(all))}
-	for _, o := range joinListed(outagesIn(f.record.Open, span{0, never}, f.tenant)) {
-		status.Outages = append(status.Outages, o.shown(f.calendar))
-	}
-	for i, standing := range f.standings(all) {
-		s, m := all[i], f.memory(all[i])
-		status.Servers[i] = api.ServerStatus{
-			Server: s.Server, State: standing.State, Cause: standing.Cause, Flagged: standing.Flagged(), Challenge: m.Last.Cited.Challenge,
-			CheckedAt: f.calendar.date(m.Pace.CheckedMs), ConfirmedAt: f.calendar.date(m.Confirmation.AtMs), Address: m.Site.Address,
-		}
-		if i == 0 || s.Region != all[i-1].Region || s.Site != all[i-1].Site {
-			status.Sites = append(status.Sites, api.SiteStatus{Site: s.Site, Region: s.Region, Position: s.Position, Tally: newTally()})
-		}
-		for _, tally := range []*api.Tally{&status.Tally, &status.Sites[len(status.Sites)-1].Tally} {
-			if tally.States[standing.State]++; status.Servers[i].Flagged {
-				tally.Flagged++
+// matching yields the servers that a query selects, in order, each with its site. It visits no site that has none.
+func (c *census) matching(query api.FleetQuery, after bookmark) func(yield func(string, counted) bool) {
+	return func(yield func(string, counted) bool) {
+		for i, at := range c.summary.Sites {
+			order, here := cmp.Or(cmp.Compare(at.Region, after[0]), cmp.Compare(at.Site, after[1])), c.bySite[i]
+			if order < 0 || query.Site != "" && at.Site != query.Site || query.State != "" && at.States[query.State] == 0 || query.Flagged && at.Flagged == 0 {
+				continue
+			}
+			if order == 0 {
+				here = here[sort.Search(len(here), func(j int) bool { return here[j].Name > after[2] }):]
+			}
+			for _, s := range here {
+				standing := s.standing.Value()
+				if (query.State == "" || standing.State == query.State) && (!query.Flagged || standing.Flagged()) && !yield(at.Site, s) {
+					return
+				}
 			}
 		}
 	}
-	return status
-}
-
-func newTally() api.Tally {
-	tally := api.Tally{States: map[api.ServerState]int{}}
-	for _, state := range api.ServerStates {
-		tally.States[state] = 0
-	}
-	return tally
 }

@@ -51,12 +51,15 @@ type timeline struct {
 	borders map[string]borders
 	// compareEveryMs is how often the accounts take in what servers show of one another. A status does so at once.
 	compareEveryMs int64
+	// sites has the enrolments in order, if a census has been taken since the last edit.
+	sites []*site
 }
 
 // timelineOf reads the versions of servers and borders that come after some progress, up to a snapshot.
 func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, tenant string, p *progress, nowMs int64) (*timeline, error) {
+	size := servers.Count(snapshot, scoped(tenant, ""))
 	t := &timeline{
-		enrolments: map[string]*server{}, ended: map[string]*server{}, latest: map[string]*server{}, borders: map[string]borders{},
+		enrolments: make(map[string]*server, size), ended: map[string]*server{}, latest: make(map[string]*server, size), borders: map[string]borders{},
 		last: lastEdit(snapshot, tenant),
 	}
 	t.continues = p.Edit == t.last || p.Edit.Number == 0
@@ -125,7 +128,7 @@ func (t *timeline) recall(former *server, p *progress) {
 		t.ended[former.Stamp] = former
 	}
 	known := t.latest[former.Name]
-	if p.Memories[former.Stamp] != nil && (known == nil || known.UntilMs != 0 && known.Ended.Number < former.Ended.Number) {
+	if p.Memories.Has(former.Stamp) && (known == nil || known.UntilMs != 0 && known.Ended.Number < former.Ended.Number) {
 		t.latest[former.Name] = former
 	}
 }
@@ -138,6 +141,8 @@ func lastEdit(snapshot *catalog.Snapshot, tenant string) mark {
 	last, _ := lastEdits.Get(snapshot, tenant)
 	return *cmp.Or(last, &mark{})
 }
+
+func setsPace(s *server) bool { return s.Interval() < api.DefaultInterval }
 
 func (t *timeline) pace() {
 	const quickest = 15 * time.Second

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/worker/watch/compact"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -57,19 +58,24 @@ func (t *total) add(p page, d *day) {
 	}
 	t.outages[p.run] = append(t.outages[p.run], d.Outages...)
 	var versions []string
-	for version, a := range d.Accounts {
-		if len(a.Spells)+a.Checks > 0 && (t.label == "" || slices.Contains(a.Labels, t.label)) {
+	var labels labelsOfAccount
+	for version, record := range d.Accounts.Records() {
+		if compact.MustDecode(record, &labels); labels.have(t.label) {
 			versions = append(versions, version)
 		}
 	}
 	// A version ends in its number, and all stamps are of one length.
 	slices.SortFunc(versions, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
+	var a account
 	for _, version := range versions {
+		if compact.MustDecode(d.Accounts.Record(version), &a); len(a.Spells)+a.Checks == 0 {
+			continue
+		}
 		stamp := stampOf(version)
 		if t.histories[stamp] == nil {
 			t.histories[stamp] = &history{stamp: stamp}
 		}
-		if t.histories[stamp].add(version, d.Accounts[version], d, t.citable) {
+		if t.histories[stamp].add(version, &a, d, t.citable) {
 			t.parts++
 		}
 	}

@@ -47,9 +47,8 @@ func (s *Service) skipExpired(ctx context.Context, f *fold, head ledger.Head) er
 		untilMs = min(untilMs, f.calendar.SteadyOf(f.tenant, left.Saved[0].Seq, left.Saved[0].TimeMs))
 	}
 	f.close(f.LatestMs)
-	for _, m := range f.enrolled() {
-		m.Unread(untilMs)
-	}
+	markUnread := func(some []*server) { f.sweep(some, func(own *fold, i int) { own.memory(some[i]).Unread(untilMs) }) }
+	markUnread(f.enrolled())
 	f.Seq = head.Expired
 	var ended *day
 	if untilMs >= f.todayEndMs() {
@@ -60,13 +59,10 @@ func (s *Service) skipExpired(ctx context.Context, f *fold, head ledger.Head) er
 	for len(f.edits) > 0 && f.edits[0].Seq < head.Expired {
 		begun := f.edits[0].begun
 		f.applyEdit()
-		for _, next := range begun {
-			f.memory(next).Unread(untilMs)
-		}
+		markUnread(begun)
 	}
 	f.close(f.LatestMs)
-	_, err = s.store(ctx, f, ended) // Another coordinator, at another time, could go on from elsewhere.
-	return err
+	return s.store(ctx, f, ended) // Another coordinator, at another time, could go on from elsewhere.
 }
 
 // erasures has the number up to which each server's verdicts have been erased, if any have.

@@ -4,7 +4,7 @@
 // A server's state is a function of three things in the ledger: the versions of its enrolment, the tenant's
 // verdicts, and the record of the service's own outages. So every coordinator reaches the same
 // one. Package state has the rules for one server. This one deals events to servers (progress.go), stores how far it has
-// come (resume.go), and adds up days (calendar.go, total.go).
+// come (store.go, resume.go), says how all stand (census.go) and what has changed (tell.go), and adds up days (calendar.go, total.go).
 //
 // A coordinator has a Service in each of its two processes. The one in the worker has Mount and Run, which are nearly all
 // of this package. The one in the coordinator's own process has only MountAgents and RunBesideChecks: it gives agents their
@@ -67,6 +67,12 @@ type Service struct {
 	reportRows int
 	// serverDays is the most accounts that one statement reads.
 	serverDays int
+	// partRecords is how many a stored part has, and stepBytes about the most of them that one entry of the log has.
+	partRecords, stepBytes int
+	// feedPages is how many a tenant's feed keeps.
+	feedPages int
+	// largeFleet is api.LargeFleet.
+	largeFleet int
 }
 
 // New returns a service. Mount gives it routes, and Run must be running for them to be right.
@@ -74,7 +80,10 @@ func New(config Config) *Service {
 	agents := serving.New(serving.Config{
 		Ledger: config.Ledger, Catalog: config.Catalog, Checks: config.Checks, Fleet: new(enrolled), Keys: config.Keys, Probe: config.Probe, Log: config.Log,
 	})
-	return &Service{Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.MaxServers, serverDays: api.MaxServerDays}
+	return &Service{
+		Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
+		partRecords: 1000, stepBytes: 512 << 10, feedPages: 10_000, largeFleet: api.LargeFleet,
+	}
 }
 
 // Mount adds the routes for tenants, and the one by which agents join. They belong in the worker, and do not need Checks.
@@ -87,6 +96,7 @@ func (s *Service) Mount(router *web.Router) {
 	router.ForTenant("GET /v1/fleet/tokens", api.ScopeFleet, s.getTokens)
 	router.ForTenant("DELETE /v1/fleet/tokens/{id}", api.ScopeFleet, web.OnceArchived(s.deleteToken))
 	router.ForTenant("GET /v1/fleet/status", api.ScopeAudit, s.getStatus)
+	router.ForTenant("GET /v1/fleet/changes", api.ScopeAudit, s.getChanges)
 	router.ForTenant("GET /v1/fleet/report", api.ScopeAudit, s.getReport)
 	router.ForTenant("GET /v1/fleet/statement", api.ScopeAudit, s.getStatement)
 	router.Stream("GET /v1/fleet/metrics", api.ScopeAudit, s.getMetrics)

@@ -81,7 +81,7 @@ func (t *Tenant) makeBodies() {
 	t.bomb = bomb()
 	for i := range t.lists {
 		t.lists[i] = []byte("name,country,site,lat,lon\n")
-		for n := range api.MaxServers {
+		for n := range api.LargeFleet {
 			t.lists[i] = fmt.Appendf(t.lists[i], "server-%05d,%s,Denver,%.2f,%v\n", n, home, denver.Lat+float64(i)/100, denver.Lon)
 		}
 	}

@@ -40,12 +40,18 @@ var ErrWrong = errors.New("the servers were not shown as they should be")
 // acts are what can be played once every server has a verdict, in order.
 var acts = []string{"states", "moves", "outage", "statement", "one-process"}
 
+// scaleAct is played in place of them all by `regionlab fleet scale`.
+const scaleAct = "scale"
+
 type options struct {
 	play                   []string
 	program, fleet, delays string
 	interval, spread       time.Duration
 	share, slow            float64
 	stay                   bool
+	// Only scaleAct has a count of servers, and a length.
+	count  int
+	length time.Duration
 }
 
 type show struct {
@@ -124,6 +130,9 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 		if slices.Contains(o.play, acts[i]) {
 			steps = append(steps, step)
 		}
+	}
+	if slices.Contains(o.play, scaleAct) {
+		steps = []func(context.Context) error{s.subdivide, s.place, s.grow, s.question, s.restart, s.judgeAll}
 	}
 	if o.stay {
 		steps = append(steps, s.stayUp)

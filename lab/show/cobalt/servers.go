@@ -32,7 +32,9 @@ const (
 
 // server is one emulated server and its real agent.
 type server struct {
-	name, label   string
+	name, label string
+	// hall ends the name of its stated site.
+	hall          string
 	data          bool
 	truth, stated world.Site
 	// bearing is its place around the middle of a site.
@@ -55,6 +57,8 @@ type server struct {
 }
 
 func (s *server) misplaced() bool { return s.truth != s.stated }
+
+func (s *server) site() string { return s.stated.Name + s.hall }
 
 func (s *server) position(at world.Site) geo.Point {
 	return geo.Destination(at.Position, s.bearing, scatterKm)
@@ -128,7 +132,7 @@ func sheetOf(servers []*server, interval time.Duration) ([]byte, error) {
 			commitment = link.Data().String()
 		}
 		rows = append(rows, []string{
-			s.name, s.stated.Promised, s.stated.Name, fmt.Sprint(s.stated.Position.Lat), fmt.Sprint(s.stated.Position.Lon),
+			s.name, s.stated.Promised, s.site(), fmt.Sprint(s.stated.Position.Lat), fmt.Sprint(s.stated.Position.Lon),
 			interval.String(), s.machine.Load().Public().String(), s.label, commitment,
 		})
 	}

@@ -4,6 +4,10 @@ import { address, remember } from "./address.js";
 import { badge, bar, card, count, el, fill, legend, moment, named, pager, select, table, tile, warning, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
 import { search } from "./search.js";
+import { Refusal } from "./session.js";
+
+/** How many servers are read if there are too many to read all. */
+const PAGE = 5000;
 
 /** @type {[string, Tone, string][]} */
 const states = [
@@ -65,7 +69,11 @@ export function serversView(session, chosenSite) {
   shown.addEventListener("change", () => {
     remember("state", shown.value);
     showServers();
+    // If this fails, the next refresh says why.
+    if (tooMany) refresh().catch(() => undefined);
   });
+  // Once all the servers have been refused as too many, the coordinator picks those in the chosen state.
+  let tooMany = false;
   /** @type {{ sites: Site[], servers: Server[] }} */
   let { sites, servers } = { sites: [], servers: [] };
 
@@ -114,6 +122,53 @@ export function serversView(session, chosenSite) {
     return map.show(marks);
   }
 
+  /** @returns {Promise<Fleet>} */
+  async function read() {
+    const query = new URLSearchParams({ site: chosenSite });
+    if (tooMany) {
+      query.set("limit", String(PAGE));
+      if (["", "flagged"].includes(shown.value)) query.set("flagged", "true");
+      else if (shown.value !== "all") query.set("state", shown.value);
+    }
+    try {
+      return await /** @type {Promise<Fleet>} */ (session.call(`fleet/status?${query.toString()}`));
+    } catch (error) {
+      if (tooMany || !(error instanceof Refusal) || error.status !== 413) throw error;
+      tooMany = true;
+      return read();
+    }
+  }
+
+  async function refresh() {
+    const asked = shown.value;
+    const status = await read();
+    if (tooMany && asked !== shown.value) return;
+    const notes = status.outages.map(({ region = "every region", from }) =>
+      warning(`The service has been failing to check servers in ${region} since ${moment(from)} UTC. That is not held against them.`),
+    );
+    if (tooMany) {
+      const which = asked === "all" ? "servers" : `${asked || "flagged"} servers`;
+      notes.push(warning(`There are too many servers to list. The list and its search have only the ${status.next ? `first ${count(PAGE)} ` : ""}${which}. Choose a site or a state to see others.`));
+    }
+    fill(warnings, ...notes);
+    // The status lists only the chosen site's servers, but its own counts are always of the whole tenant.
+    const inRegion = (/** @type {{ region: string }} */ { region }) => !chosenRegion || region === chosenRegion;
+    const here = status.servers.filter(inRegion);
+    const counted = status.sites.filter((site) => inRegion(site) && (!chosenSite || site.site === chosenSite));
+    const tally = Map.groupBy(here, (server) => server.state);
+    const flagged = tooMany ? counted.reduce((n, site) => n + site.flagged, 0) : here.filter((server) => server.flagged).length;
+    fill(tiles, tile("flagged", count(flagged), "need attention, in any state", flagged ? "bad" : ""), ...states.map(([state, tone, meaning]) => {
+      const these = tally.get(state) ?? [];
+      const total = tooMany ? counted.reduce((n, site) => n + (site.states[state] ?? 0), 0) : these.length;
+      const doubted = state === "confirmed" && !tooMany ? these.filter((server) => server.flagged).length : 0;
+      return tile(state, count(total), doubted ? `${meaning}; ${count(doubted)} flagged` : meaning, total ? tone : "");
+    }));
+    const ranks = new Map(here.map((server) => [server, rank(server)]));
+    [sites, servers] = [status.sites, here.sort((a, b) => (ranks.get(a) ?? 0) - (ranks.get(b) ?? 0))];
+    showServers();
+    await showSites();
+  }
+
   const controls = el("div", { class: "controls" }, chosenSite && el("a", { href: session.link("servers") }, "All sites"), shown, serverSearch.input);
   const mapCard = card("Stated positions", legend(states.map(([state, tone]) => [state, tone])), map.node);
   return {
@@ -125,25 +180,6 @@ export function serversView(session, chosenSite) {
     ],
     // The status of many servers is costly, and changes no faster than they are checked.
     everyMs: 30_000,
-    async refresh() {
-      const status = await /** @type {Promise<Fleet>} */ (session.call(`fleet/status?${new URLSearchParams({ site: chosenSite }).toString()}`));
-      const outages = status.outages.map(({ region = "every region", from }) =>
-        warning(`The service has been failing to check servers in ${region} since ${moment(from)} UTC. That is not held against them.`),
-      );
-      fill(warnings, ...outages);
-      // The status lists only the chosen site's servers, but its own counts are always of the whole tenant.
-      const here = status.servers.filter((server) => !chosenRegion || server.region === chosenRegion);
-      const tally = Map.groupBy(here, (server) => server.state);
-      const flagged = here.filter((server) => server.flagged).length;
-      fill(tiles, tile("flagged", count(flagged), "need attention, in any state", flagged ? "bad" : ""), ...states.map(([state, tone, meaning]) => {
-        const these = tally.get(state) ?? [];
-        const doubted = state === "confirmed" ? these.filter((server) => server.flagged).length : 0;
-        return tile(state, count(these.length), doubted ? `${meaning}; ${count(doubted)} flagged` : meaning, these.length ? tone : "");
-      }));
-      const ranks = new Map(here.map((server) => [server, rank(server)]));
-      [sites, servers] = [status.sites, here.sort((a, b) => (ranks.get(a) ?? 0) - (ranks.get(b) ?? 0))];
-      showServers();
-      await showSites();
-    },
+    refresh,
   };
 }

@@ -134,6 +134,7 @@ export interface Server {
 export interface Fleet extends Tally {
   sites: Site[];
   servers: Server[];
+  next?: string;
   outages: { region?: string; from: string }[];
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -30,6 +31,11 @@ func NewExcuser(record excuse.Record) *Excuser {
 		e.named[each.Stamp] = append(e.named[each.Stamp], i)
 	}
 	return e
+}
+
+// Fork returns the same for another goroutine.
+func (e *Excuser) Fork() *Excuser {
+	return &Excuser{record: e.record, named: e.named, known: maps.Clone(e.known)}
 }
 
 // For returns those of an enrolment in a region. With no enrolment, it returns those that hold for all there.

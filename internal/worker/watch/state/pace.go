@@ -46,6 +46,8 @@ type Pace struct {
 	LengthenedMs int64 `json:"lengthened_ms,omitzero"`
 	// GraceMs is when it must have had a check, after an enrolment or an edit that can have cost it one.
 	GraceMs int64 `json:"grace_ms,omitzero"`
+	// AsleepMs is when an agent that does not poll will ask again, at the latest. Only a check moves it.
+	AsleepMs int64 `json:"asleep_ms,omitzero"`
 }
 
 func newPace(intervalMs, nowMs int64) Pace {
@@ -55,13 +57,32 @@ func newPace(intervalMs, nowMs int64) Pace {
 // hear takes in a check, at which the agent was told its interval.
 func (p *Pace) hear(terms *Terms, nowMs int64) {
 	*p = Pace{CheckedMs: nowMs, HeardMs: max(nowMs, p.HeardMs), IntervalMs: terms.IntervalMs}
-	if nowMs <= terms.ShortenedMs+lifeMs { // It may have asked before the edit.
-		p.WakesMs = min(nowMs+terms.OldIntervalMs, terms.ShortenedMs+LearnsMs)
+	p.sleep(terms, nowMs)
+	if terms.justShortened(nowMs) {
+		p.WakesMs = min(nowMs+terms.OldIntervalMs, p.learnsOf(terms.ShortenedMs))
 	}
 }
 
+// justShortened reports whether a check that ends now may have been asked for under the old interval.
+func (t *Terms) justShortened(nowMs int64) bool { return nowMs <= t.ShortenedMs+lifeMs }
+
+// sleep takes in that the agent has begun to wait for its next check.
+func (p *Pace) sleep(terms *Terms, nowMs int64) {
+	switch {
+	case !terms.Unpolled:
+	case terms.justShortened(nowMs):
+		p.AsleepMs = nowMs + max(terms.IntervalMs, terms.OldIntervalMs)
+	default:
+		p.AsleepMs = nowMs + terms.IntervalMs
+	}
+}
+
+// learnsOf returns when a running agent must know of an interval that was set at some time.
+func (p *Pace) learnsOf(editedMs int64) int64 { return max(editedMs+LearnsMs, p.AsleepMs) }
+
 // overhear takes in a check whose terms had ended.
-func (p *Pace) overhear(nowMs int64) {
+func (p *Pace) overhear(terms *Terms, nowMs int64) {
+	p.sleep(terms, nowMs)
 	p.HeardMs = max(p.HeardMs, nowMs)
 	p.Reprieves = 0
 }
@@ -92,7 +113,7 @@ func (p *Pace) expect(intervalMs, nowMs int64, down downtime) {
 	}
 	hadMs := down.after(p.waitedMs(), Patience*wasMs)
 	p.IntervalMs = intervalMs
-	switch wakesMs := min(hadMs-intervalMs, nowMs+LearnsMs); {
+	switch wakesMs := min(hadMs-intervalMs, p.learnsOf(nowMs)); {
 	case intervalMs > wasMs && p.WakesMs != 0:
 		p.LengthenedMs = nowMs
 	case intervalMs > wasMs, p.LengthenedMs == nowMs: // No agent has been told of an interval that lasted no time.

@@ -225,7 +225,8 @@ func (s *Server) enterSlots(old *Terms) {
 	score.EditedMs = s.AtMs
 	score.LearnsMs = max(score.LearnsMs, wakesMs)
 	if next.IntervalMs < old.IntervalMs {
-		score.LearnsMs = min(score.LearnsMs, s.AtMs+max(LearnsMs, next.IntervalMs))
+		learnsMs := s.AtMs + max(LearnsMs, next.IntervalMs)
+		score.LearnsMs = min(score.LearnsMs, max(learnsMs, s.Pace.AsleepMs))
 	}
 }
 

@@ -26,9 +26,9 @@
 //
 // # Storing and dealing
 //
-// A Server is stored as JSON, without its Terms, so it names no server. All events of one name go to one Server, which
-// reads no other. A fleet can therefore be split by name into parts that are stored and folded apart. Only
-// CompareAll looks across servers, and its results reach each as an event.
+// A Server is stored without its Terms, so it names no server: as a binary record, and before cluster version 2 as JSON. All
+// events of one name go to one Server, which reads no other. A fleet can therefore be split into parts that are stored and folded
+// apart. Only Compare looks across servers, and its results reach each as an event.
 package state
 
 import (
@@ -49,6 +49,8 @@ type Terms struct {
 	IntervalMs    int64
 	// The interval was last shortened at ShortenedMs, from as much as OldIntervalMs.
 	ShortenedMs, OldIntervalMs int64
+	// Unpolled says that its agent is told not to ask between checks whether the interval has changed.
+	Unpolled bool
 }
 
 // Hash names a version of a region's border.

@@ -40,7 +40,11 @@ type Stretch struct {
 }
 
 // Pass moves the server on to a time, if that is later. Each millisecond counts as the server stood at its end.
+// With no count, nothing is counted.
 func (s *Server) Pass(toMs int64, x *Excuses, count func(Stretch)) {
+	if count == nil {
+		s.Wait(toMs)
+	}
 	for s.AtMs < toMs {
 		endMs := min(toMs, s.lastAsIs(s.AtMs+1, x))
 		count(Stretch{s.standingAt(endMs, endMs, x), s.AtMs, endMs})

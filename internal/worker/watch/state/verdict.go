@@ -114,7 +114,7 @@ func (s *Server) takeCheck(v *Verdict, x *Excuses) {
 	s.Last.Disputed = v.Disputed
 	if v.Address.IsValid() {
 		site := &s.Site
-		site.AddressConfirmed = confirmed || site.AddressConfirmed && networkOf(v.Address) == networkOf(site.Address)
+		site.AddressConfirmed = confirmed || site.AddressConfirmed && NetworkOf(v.Address) == NetworkOf(site.Address)
 		site.Address = v.Address
 		site.AddressMs = s.AtMs
 		s.Proofs = s.Proofs.without(Shared)
@@ -163,11 +163,11 @@ func (s *Server) hearLate(v *Verdict, x *Excuses) SlotCounts {
 		if !v.VerifiersDown {
 			s.takeCheck(&Verdict{Findings: v.Findings}, x)
 		}
-		s.Pace.overhear(s.AtMs)
+		s.Pace.overhear(&s.Terms, s.AtMs)
 		return s.scoreSlot(v, x)
 	case s.Pace.Late < mostLate:
 		s.Pace.Late++
-		s.Pace.overhear(cmp.Or(s.RemovedMs, s.AtMs))
+		s.Pace.overhear(&s.Terms, cmp.Or(s.RemovedMs, s.AtMs))
 	}
 	return SlotCounts{}
 }

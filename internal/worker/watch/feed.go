@@ -1,0 +1,109 @@
+package watch
+
+// This file reads the feed of changes, which tell.go writes.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"strconv"
+
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/web"
+)
+
+// changesInAnswer is the number after which an answer takes no further page.
+const changesInAnswer = 1000
+
+func (s *Service) getChanges(r *web.Request) (any, error) {
+	query, err := r.Query("after")
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	if err := changeFeed.Require(snapshot.Version()); err != nil {
+		return nil, err
+	}
+	head, _ := feedHeads.Get(snapshot, r.Tenant)
+	head = cmp.Or(head, &feedHead{})
+	after := head.Dropped
+	if cursor := query.Get("after"); cursor == api.ChangesFromNow {
+		after = head.Last
+	} else if cursor != "" {
+		if after, err = strconv.ParseUint(cursor, 10, 64); err != nil || after > snapshot.Revision() {
+			return nil, api.Refuse(api.CodeBadRequest, "after must be %q, or the next of an earlier answer of this cluster", api.ChangesFromNow)
+		}
+	}
+	answer, given := &api.StateChanges{}, after
+	var versions []string
+	var firstMs int64
+	var damage error
+	err = s.eachFeedPage(r.Context(), r.Tenant, after, head.Last, func(number uint64, stored *packed[feedPage]) (more bool) {
+		var page *feedPage
+		if page, damage = stored.unpack(); damage != nil {
+			return false
+		}
+		for i, change := range page.Changes {
+			answer.Changes = append(answer.Changes, change.shown(fmt.Sprintf("%d-%d", number, i), page))
+			versions = append(versions, change.Version)
+		}
+		after, firstMs = number, cmp.Or(firstMs, page.AtMs)
+		return len(answer.Changes) < changesInAnswer
+	})
+	if err := cmp.Or(err, damage); err != nil {
+		return nil, err
+	}
+	if snapshot, err = s.Catalog.Sync(r.Context()); err != nil { // Pages may have been dropped meanwhile.
+		return nil, err
+	}
+	if latest, found := feedHeads.Get(snapshot, r.Tenant); found {
+		answer.Missed = given < latest.Dropped
+	}
+	answer.Next, answer.More = strconv.FormatUint(after, 10), after < head.Last
+	if len(versions) == 0 {
+		return answer, nil
+	}
+	return answer, s.nameChanges(r.Context(), r.Tenant, firstMs, answer.Changes, versions)
+}
+
+// eachFeedPage visits the pages after one number and up to another, for as long as visit wants more.
+func (s *Service) eachFeedPage(ctx context.Context, tenant string, after, last uint64, visit func(number uint64, page *packed[feedPage]) (more bool)) error {
+	if after >= last {
+		return nil
+	}
+	return feedPages.While(ctx, s.Catalog, feedPageID(tenant, after+1), feedPageID(tenant, last+1), func(id string, page *packed[feedPage]) bool {
+		number, _ := strconv.ParseUint(path.Base(id), 10, 64) // feedPageID wrote it.
+		return visit(number, page)
+	})
+}
+
+func (c toldChange) shown(id string, page *feedPage) api.StateChange {
+	removed := c.State == ""
+	return api.StateChange{
+		ID: id, At: page.At, State: c.State, Cause: c.Cause, Flagged: !removed && c.Flagged(), Removed: removed,
+		PreviousState: c.Was.State, PreviousCause: c.Was.Cause, Challenge: c.Challenge,
+	}
+}
+
+// nameChanges says of each change which server it is of, given its version.
+func (s *Service) nameChanges(ctx context.Context, tenant string, firstMs int64, changes []api.StateChange, versions []string) error {
+	found := map[string]*server{}
+	for _, version := range versions {
+		found[version] = nil
+	}
+	if err := s.findVersions(ctx, s.Catalog.Snapshot(), tenant, firstMs, found); err != nil {
+		return err
+	}
+	for i, version := range versions {
+		change, of := &changes[i], cmp.Or(found[version], &server{})
+		change.Server, change.Region, change.Site, change.Labels = of.Name, of.Region, of.Site, of.Labels
+		if of.Name == "" {
+			change.Server, change.Challenge = api.ErasedServer, ""
+		}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package state
+
+// This file is the binary form of a Server. It has every field that the JSON form has.
+
+import (
+	"net/netip"
+
+	"regioncheck/api"
+	"regioncheck/internal/worker/watch/compact"
+)
+
+// A Glance is the start of a Server's record, which is quick to read when all of a fleet's are searched.
+type Glance struct {
+	RemovedMs int64
+	Address   netip.Addr
+}
+
+// Code only reads.
+func (g *Glance) Code(c *compact.Coder) {
+	c.Time(&g.RemovedMs)
+	c.Address(&g.Address)
+	c.SkipRest()
+}
+
+// Code makes it a compact.Value.
+func (s *Server) Code(c *compact.Coder) {
+	c.Time(&s.RemovedMs)
+	c.Address(&s.Site.Address)
+	c.Time(&s.AtMs)
+	s.Neighbours.Usual.code(c)
+	c.Bool(&s.Neighbours.Shared)
+	s.Pace.code(c)
+	c.Time(&s.Confirmation.AtMs)
+	compact.Int(c, &s.Confirmation.ForMs)
+	c.Array(s.Confirmation.Border[:])
+	for i := range compact.List(c, &s.Proofs) {
+		s.Proofs[i].code(c)
+	}
+	s.Score.code(c)
+	s.Trips.code(c)
+	s.Last.code(c)
+	s.Site.code(c)
+}
+
+func (p *Pace) code(c *compact.Coder) {
+	c.Time(&p.CheckedMs)
+	c.Time(&p.HeardMs)
+	c.Bool(&p.Fresh)
+	compact.Int(c, &p.Late)
+	compact.Int(c, &p.IntervalMs)
+	c.Time(&p.WakesMs)
+	compact.Int(c, &p.Reprieves)
+	c.Time(&p.LengthenedMs)
+	c.Time(&p.GraceMs)
+	c.Time(&p.AsleepMs)
+}
+
+func (p *Proof) code(c *compact.Coder) {
+	compact.Text(c, &p.Kind)
+	c.Time(&p.AtMs)
+	compact.Int(c, &p.AgeMs)
+	compact.Int(c, &p.LastsMs)
+	c.Array(p.Border[:])
+	p.Cited.Code(c)
+}
+
+// Code makes it a compact.Value.
+func (cited *Citation) Code(c *compact.Coder) {
+	compact.Text(c, &cited.Challenge)
+	compact.Int(c, &cited.Seq)
+	c.Time(&cited.DateMs)
+}
+
+func (t *Trips) code(c *compact.Coder) {
+	for _, r := range [...]*Reading{&t.Recent[0], &t.Second, &t.Usual.Second, &t.Usual.Anchor, &t.Recent[1], &t.SecondBefore, &t.Recent[2], &t.Held} {
+		r.code(c)
+	}
+	compact.Int(c, &t.Doubted)
+	compact.Int(c, &t.HeldRounds)
+	compact.Int(c, &t.NearestKm)
+	compact.Int(c, &t.Unanchored)
+	c.Bool(&t.AnchorSlow)
+}
+
+func (r *Reading) code(c *compact.Coder) {
+	if c.Has(*r != Reading{}) {
+		c.Time(&r.AtMs)
+		compact.Int(c, &r.NearKm)
+		compact.Int(c, &r.ExcessKm)
+		c.Bool(&r.Unreachable)
+	}
+}
+
+func (t *Score) code(c *compact.Coder) {
+	compact.Text(c, &t.Witnesses[0])
+	compact.Text(c, &t.Witnesses[1])
+	c.Time(&t.DoneMs)
+	compact.Int(c, &t.Points)
+	c.Bool(&t.Flagged)
+	compact.Int(c, &t.Troubled)
+	compact.Int(c, &t.Inherited)
+	c.Time(&t.LearnsMs)
+	c.Time(&t.EditedMs)
+	for i := range compact.List(c, &t.Former) {
+		former := &t.Former[i]
+		c.Array(former.Data[:])
+		compact.Int(c, &former.Points)
+		c.Bool(&former.Flagged)
+		c.Time(&former.ClearsMs)
+	}
+	c.Time(&t.HeldUntilMs)
+}
+
+func (l *LastCheck) code(c *compact.Coder) {
+	l.Cited.Code(c)
+	c.Bool(&l.Spoiled)
+	c.Bool(&l.Disputed)
+	compact.Int(c, &l.NoData)
+}
+
+// code leaves out Address, which is in the Glance.
+func (s *Site) code(c *compact.Coder) {
+	c.Time(&s.AddressMs)
+	c.Bool(&s.AddressConfirmed)
+	c.Bool(&s.Refuted)
+	if compact.Pointer(c, &s.Home) {
+		codePoint(c, s.Home)
+	}
+	if compact.Pointer(c, &s.Left) {
+		codePoint(c, s.Left)
+	}
+	if c.Has(s.Seen != Sighting{}) {
+		c.Time(&s.Seen.AtMs)
+		compact.Int(c, &s.Seen.LastsMs)
+		codePoint(c, &s.Seen.Centre)
+		c.Float(&s.Seen.RadiusKm)
+	}
+}
+
+func codePoint(c *compact.Coder, p *api.Point) {
+	c.Float(&p.Lat)
+	c.Float(&p.Lon)
+}

@@ -1,0 +1,255 @@
+package watch
+
+// The feed of changes is written from censuses. The ledger keeps what was last told of each server. A coordinator compares a
+// census with that, and saves each page of differences in one step with what it has thereby told. The step depends on the feed's
+// head, so no change is told twice, whichever coordinators are running, and one that was not saved is found again.
+//
+// A state that comes and goes between two censuses is not told. Neither are new and service_outage, which say nothing of a
+// server. A server of which nothing has been told is taken as confirmed, so a sound fleet has no rows here.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/state"
+)
+
+const (
+	// A census adds up to mostPagesAtOnce, the gravest changes first, and leaves the rest to the next. Verdicts are saved between them.
+	pageChanges     = 250
+	mostPagesAtOnce = 100
+	pagePause       = 20 * time.Millisecond
+)
+
+var (
+	changeFeed = version.Since(version.V2, "the feed of servers' changes")
+	// feedHeads are kept by tenant, feedPages by feedPageID, and lastTold by toldID.
+	feedHeads = catalog.NewKind[feedHead]("fleetfeed").Unlisted()
+	feedPages = catalog.NewBulk[packed[feedPage]]("fleetfeedpage").Unlisted()
+	lastTold  = catalog.NewBulk[told]("fleettold").Unlisted()
+)
+
+// A feedHead sums up a tenant's feed. A page's number is the revision that it was made from. Revisions jump at a recovery,
+// so no number is used twice.
+type feedHead struct {
+	// It has so many Pages, with numbers after Dropped and up to Last.
+	Pages   int    `json:"pages"`
+	Dropped uint64 `json:"dropped,string"`
+	Last    uint64 `json:"last,string"`
+	// Seq and AtMs are those of the last page's census. No earlier census may follow it.
+	Seq  uint64 `json:"seq"`
+	AtMs int64  `json:"at_ms"`
+}
+
+func feedPageID(tenant string, number uint64) string { return fmt.Sprintf("%s/%020d", tenant, number) }
+
+// A feedPage names no server, so an erasure need not change it.
+type feedPage struct {
+	// AtMs is steady, and At its date.
+	AtMs    int64        `json:"at_ms"`
+	At      time.Time    `json:"at"`
+	Changes []toldChange `json:"changes"`
+}
+
+// told is how a version of a server stood. It has no State if the server was removed.
+type told struct {
+	Version string `json:"version"`
+	state.Standing
+}
+
+// A nameHash stands for a server's name through all its edits.
+type nameHash = uint64
+
+func toldID(tenant string, name nameHash) string { return scoped(tenant, strconv.FormatUint(name, 16)) }
+
+type toldChange struct {
+	told
+	Was       state.Standing `json:"was,omitzero"`
+	Challenge string         `json:"challenge,omitzero"`
+}
+
+// A difference is between a census and what has been told. It has no server if that was removed.
+type difference struct {
+	name   nameHash
+	server *counted
+}
+
+// A teller is one coordinator's part in writing a tenant's feed.
+type teller struct {
+	// told is a copy of lastTold, as of a revision of the head, or nil.
+	told     map[nameHash]told
+	revision uint64
+	// dueMs is when it wants the next census.
+	dueMs int64
+}
+
+var sound = state.Standing{State: api.StateConfirmed}
+
+// tell adds to the feed what a census shows to have changed.
+func (s *Service) tell(ctx context.Context, t *teller, c *census) error {
+	tenant, snapshot := c.summary.Tenant, s.Catalog.Snapshot()
+	head, _ := feedHeads.Get(snapshot, tenant)
+	revision := feedHeads.RevisionOf(snapshot, tenant)
+	// Reading all that was told of a large fleet is costly, so a coordinator that is telling of one is left to it.
+	if revision != t.revision && head != nil && s.isLarge(c.size) && c.atMs-head.AtMs < c.dueMs-c.atMs+censusLate.Milliseconds() {
+		t.told, t.dueMs = nil, c.dueMs
+		return nil
+	}
+	if revision != t.revision || t.told == nil {
+		if err := t.load(ctx, s.Catalog, tenant, revision); err != nil {
+			return err
+		}
+	}
+	var pause time.Duration
+	for some := range slices.Chunk(t.differences(c), pageChanges) {
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+		pause = pagePause
+		if err := s.addPage(ctx, t, c, some); errors.Is(err, errOvertaken) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	t.dueMs = c.dueMs
+	return nil
+}
+
+// load may read rows that are later than the revision. No page can then be added as of that.
+func (t *teller) load(ctx context.Context, c *catalog.Catalog, tenant string, revision uint64) error {
+	all := map[nameHash]told{}
+	err := lastTold.Each(ctx, c, scoped(tenant, ""), scoped(tenant, ledger.LastKey), func(id string, last *told) {
+		name, _ := strconv.ParseUint(path.Base(id), 16, 64) // toldID wrote it.
+		all[name] = *last
+	})
+	if err == nil {
+		t.told, t.revision = all, revision
+	}
+	return err
+}
+
+// differences returns as many as one census may tell: flags by their gravity, and then the rest.
+func (t *teller) differences(c *census) (all []difference) {
+	const unflagged = 1 << 10
+	byGravity, enrolled := map[int][]difference{}, make(map[nameHash]bool, len(t.told))
+	for _, site := range c.bySite {
+		for i := range site {
+			name, now := xxhash.Sum64String(site[i].Name), site[i].standing.Value()
+			last, known := t.told[name]
+			if known {
+				enrolled[name] = true
+			}
+			if !isNews(cmp.Or(last.Standing, sound), now) {
+				continue
+			}
+			rank := unflagged
+			if now.Flagged() {
+				rank = gravity(spell{Standing: now})
+			}
+			byGravity[rank] = append(byGravity[rank], difference{name, &site[i]})
+		}
+	}
+	for name := range t.told {
+		if !enrolled[name] {
+			byGravity[unflagged] = append(byGravity[unflagged], difference{name: name})
+		}
+	}
+	for _, rank := range slices.Sorted(maps.Keys(byGravity)) {
+		all = append(all, byGravity[rank][:min(len(byGravity[rank]), mostPagesAtOnce*pageChanges-len(all))]...)
+	}
+	return all
+}
+
+// isNews reports whether the feed tells of a change. A cause counts only if it is a flag's.
+func isNews(was, now state.Standing) bool {
+	if now == was || now.Cause == api.CauseNew || now.Cause == api.CauseOutage {
+		return false
+	}
+	return now.State != was.State || now.Flagged() || was.Flagged()
+}
+
+// addPage saves some differences, unless another coordinator has added to the feed since t read it.
+func (s *Service) addPage(ctx context.Context, t *teller, c *census, some []difference) error {
+	tenant := c.summary.Tenant
+	page := feedPage{AtMs: c.atMs, At: c.summary.At, Changes: make([]toldChange, len(some))}
+	for i, d := range some {
+		change := toldChange{told: told{Version: t.told[d.name].Version}, Was: t.told[d.name].Standing}
+		if d.server != nil {
+			change.told = told{d.server.version(), d.server.standing.Value()}
+			change.Challenge = c.shown(*d.server, "").Challenge
+		}
+		page.Changes[i] = change
+	}
+	whole, err := pack(&page)
+	if err != nil {
+		return err
+	}
+	var head feedHead
+	err = s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		head, _ = feedHeads.Read(tx, tenant)
+		if feedHeads.RevisionOf(tx.Snapshot(), tenant) != t.revision || c.summary.Seq < head.Seq || c.atMs < head.AtMs {
+			return errOvertaken
+		}
+		if err := s.makeRoomInFeed(ctx, tx, tenant, &head); err != nil {
+			return err
+		}
+		head = feedHead{Pages: head.Pages + 1, Dropped: head.Dropped, Last: tx.Snapshot().Revision(), Seq: c.summary.Seq, AtMs: c.atMs}
+		feedHeads.Put(tx, tenant, head)
+		feedPages.Put(tx, feedPageID(tenant, head.Last), whole)
+		for i, change := range page.Changes {
+			if change.isKept() {
+				lastTold.Put(tx, toldID(tenant, some[i].name), change.told)
+			} else {
+				lastTold.Delete(tx, toldID(tenant, some[i].name))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	snapshot := s.Catalog.Snapshot()
+	if latest, found := feedHeads.Get(snapshot, tenant); !found || *latest != head {
+		return errOvertaken
+	}
+	t.revision = feedHeads.RevisionOf(snapshot, tenant)
+	for i, change := range page.Changes {
+		if change.isKept() {
+			t.told[some[i].name] = change.told
+		} else {
+			delete(t.told, some[i].name)
+		}
+	}
+	return nil
+}
+
+// isKept reports whether it needs a row in lastTold.
+func (t told) isKept() bool { return t.State != "" && t.Standing != sound }
+
+// makeRoomInFeed drops the oldest page of a feed that is full.
+func (s *Service) makeRoomInFeed(ctx context.Context, tx *catalog.Tx, tenant string, head *feedHead) error {
+	if head.Pages < s.feedPages {
+		return nil
+	}
+	return s.eachFeedPage(ctx, tenant, head.Dropped, head.Last, func(number uint64, _ *packed[feedPage]) (more bool) {
+		feedPages.Delete(tx, feedPageID(tenant, number))
+		head.Pages--
+		head.Dropped = number
+		return false
+	})
+}

@@ -1,0 +1,216 @@
+package cobalt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/cluster"
+	"regioncheck/lab/run/scenario"
+	"regioncheck/lab/world"
+)
+
+const (
+	// Each of the world's sites is enrolled as halls of so many servers, and each customer has so many.
+	hallServers     = 500
+	customerServers = 10
+	// timings is how often each question is timed.
+	timings = 5
+)
+
+func scaleCommand() *cobra.Command {
+	o := options{play: []string{scaleAct}, fleet: "first", delays: "fibre"}
+	var count int
+	cmd := &cobra.Command{
+		Use:   "scale",
+		Short: "Watch a million servers of one tenant, and time what it asks about them",
+		Long: `Start all 400 verifiers, enrol the servers from CSV files, and run the real agent for each over the emulated link. One in 180 is
+misplaced. Time one site's status and a statement for ten servers, kill a coordinator and time the return of its states, and
+hold every server's state against the truth. A million servers take 32 cores and 64 GiB.`,
+		Example: `  regionlab fleet scale
+  regionlab fleet scale --servers 25000 --length 6m`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if count < hallServers || o.slow < 1 || o.interval < api.MinInterval {
+				return fmt.Errorf("--servers must be at least %d, --slow at least 1, and --interval at least 5s", hallServers)
+			}
+			inWorld := 0
+			for _, site := range world.Sites() {
+				inWorld += site.Servers
+			}
+			o.count, o.share, o.spread = count, float64(count)/float64(inWorld), o.interval
+			if o.program == "" {
+				if o.program, err = cluster.FindProgram(); err != nil {
+					return err
+				}
+			}
+			return run(cmd.Context(), cmd.OutOrStdout(), o)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&count, "servers", 1_000_000, "how many servers the tenant has")
+	flags.DurationVar(&o.interval, "interval", api.DefaultInterval, "their interval, over which their agents also start")
+	flags.DurationVar(&o.length, "length", 11*time.Minute, "how long after the first enrolment the questions begin")
+	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, for a machine that is too busy to keep time")
+	flags.StringVar(&o.program, "program", "", "the regioncheck to run, by default the one beside this program")
+	return cmd
+}
+
+// subdivide shuffles the servers, so that no site starts all at once, and gives each its hall and its customer.
+func (s *show) subdivide(context.Context) error {
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(s.servers), func(i, j int) { s.servers[i], s.servers[j] = s.servers[j], s.servers[i] })
+	s.servers = s.servers[:s.count]
+	placed := map[string]int{}
+	for i, each := range s.servers {
+		each.hall = fmt.Sprint(" hall ", placed[each.stated.Name]/hallServers+1)
+		each.label = fmt.Sprint("customer-", i/customerServers+1)
+		placed[each.stated.Name]++
+	}
+	return nil
+}
+
+// grow enrols the servers list by list, and meanwhile starts the agents of those that are enrolled.
+func (s *show) grow(ctx context.Context) error {
+	s.startedAt = time.Now()
+	lists := slices.Collect(slices.Chunk(s.servers, api.MaxListedServers))
+	enrolled := make(chan []*server, len(lists))
+	var checked atomic.Int64
+	var jobs errgroup.Group
+	jobs.Go(func() error {
+		defer close(enrolled)
+		for _, list := range lists {
+			file, err := sheetOf(list, s.interval)
+			if err != nil {
+				return err
+			}
+			if result, err := s.tenant.EnrolCSV(ctx, file); err != nil || result.Added != len(list) {
+				return errors.Join(err, fmt.Errorf("a list of %d added %d", len(list), result.Added))
+			}
+			enrolled <- list
+		}
+		s.figure("enrolled %d servers from %d files in %v", len(s.servers), len(lists), since(s.startedAt))
+		return nil
+	})
+	jobs.Go(func() error {
+		next := s.startedAt
+		for list := range enrolled {
+			if time.Since(next) > 0 {
+				next = time.Now()
+			}
+			for _, each := range list {
+				next = next.Add(s.spread / time.Duration(len(s.servers)))
+				each.checked = func() { checked.Add(1) }
+				if err := errors.Join(sleep.Until(ctx, next), s.start(ctx, each)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err := jobs.Wait(); err != nil {
+		return err
+	}
+	err := sleep.Until(ctx, s.startedAt.Add(s.length))
+	s.figure("after %v, %d servers have had a verdict", since(s.startedAt), checked.Load())
+	return err
+}
+
+// question times what a tenant asks about a few of its servers.
+func (s *show) question(ctx context.Context) error {
+	first := s.servers[0]
+	var sites, statements []time.Duration
+	var status api.FleetStatus
+	for range timings {
+		began := time.Now()
+		var err error
+		if status, err = s.tenant.FleetStatus(ctx, api.FleetQuery{Site: first.site()}); err != nil {
+			return err
+		}
+		sites = append(sites, since(began))
+		began = time.Now()
+		if _, err = s.tenant.FleetStatement(ctx, api.StatementQuery{From: s.firstDay, Label: first.label}); err != nil {
+			return err
+		}
+		statements = append(statements, since(began))
+	}
+	s.figure("the status of a site of %d, after %d verdicts: %v", len(status.Servers), status.Seq, sites)
+	s.figure("a statement for %d servers: %v", customerServers, statements)
+	s.reportUsage()
+	return nil
+}
+
+// reportUsage prints the most memory that any process of each kind has had, and the CPU time of all of them.
+func (s *show) reportUsage() {
+	const most = 3 << 30
+	used := map[string]cluster.Usage{}
+	for _, node := range s.Nodes() {
+		for i, id := range s.Processes(node.Name) {
+			kind := string(node.Role)
+			if i > 0 {
+				kind = "worker"
+			}
+			own, _ := cluster.ProcessUsage(id) // It may just have ended.
+			used[kind] = cluster.Usage{CPU: used[kind].CPU + own.CPU, PeakMemory: max(used[kind].PeakMemory, own.PeakMemory)}
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(used)) {
+		s.expect(used[kind].PeakMemory <= most, "%ss: at most %d MiB each, and %v of CPU in all", kind, used[kind].PeakMemory>>20, used[kind].CPU.Round(time.Second))
+	}
+}
+
+// restart kills one coordinator, and times how soon it gives a status again.
+func (s *show) restart(ctx context.Context) error {
+	const victim = "coordinator-1"
+	alone, err := s.Client(s.APIKeys[tenant], s.URLs[0])
+	if err != nil {
+		return err
+	}
+	defer alone.Close()
+	s.Injure(scenario.Kill, victim)
+	began := time.Now()
+	if err := s.Heal(scenario.Kill, victim); err != nil {
+		return err
+	}
+	if _, err := client.Retry(ctx, 2*time.Minute, func(ctx context.Context) (api.FleetStatus, error) {
+		return alone.FleetStatus(ctx, api.FleetQuery{Site: s.servers[0].site()})
+	}); err != nil {
+		return err
+	}
+	s.figure("a killed coordinator gave states again after %v", since(began))
+	return nil
+}
+
+// judgeAll holds every server's state against the truth. No honest one may be flagged, for any cause.
+func (s *show) judgeAll(ctx context.Context) error {
+	began := time.Now()
+	status, err := s.status(ctx)
+	if err != nil {
+		return err
+	}
+	s.expect(len(status.Servers) == len(s.servers), "listed %d servers in %v, after %d verdicts", len(status.Servers), since(began), status.Seq)
+	honest, misplaced, states := map[string]int{}, map[string]int{}, statesOf(&status)
+	var alarms, fooled int
+	for _, each := range s.servers {
+		if state := states[each.name]; each.misplaced() {
+			misplaced[labelOf(state)]++
+			fooled += count(!state.ConfirmedAt.IsZero())
+		} else {
+			honest[labelOf(state)]++
+			alarms += count(state.Flagged)
+		}
+	}
+	s.expect(alarms == 0, "%d honest servers are flagged: %v", alarms, honest)
+	s.expect(fooled == 0, "%d misplaced servers were ever confirmed: %v", fooled, misplaced)
+	return nil
+}
