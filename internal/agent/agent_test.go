@@ -38,6 +38,7 @@ type service struct {
 	due func() bool
 	// interval, if set, is not the usual one.
 	interval time.Duration
+	noPolls  bool
 }
 
 func (s *service) JoinFleet(context.Context, api.FleetJoin) (api.Server, error) {
@@ -76,7 +77,7 @@ func (s *service) AgentChallenge(_ context.Context, ask api.AgentAsk) (api.Agent
 	}
 	s.chains = append(s.chains, ask.FollowUp)
 	sealed, err := box.SealAnonymous(nil, []byte{byte(len(ask.FollowUp))}, (*[32]byte)(ask.ReplyKey), rand.Reader)
-	return api.AgentChallenge{SealedToken: sealed, IntervalSeconds: seconds, NextSlotMs: slotLeft.Milliseconds() + int64(min(slotLeft, 1))}, err
+	return api.AgentChallenge{SealedToken: sealed, NoPolls: s.noPolls, IntervalSeconds: seconds, NextSlotMs: slotLeft.Milliseconds() + int64(min(slotLeft, 1))}, err
 }
 
 func (s *service) Submit(_ context.Context, submission api.Submission) (*api.Verdict, error) {
@@ -137,6 +138,16 @@ func TestItSoonLearnsOfAShorterInterval(t *testing.T) {
 		assert.Len(t, pass(time.Hour), 1)
 		s.interval = api.MinInterval
 		assert.NotEmpty(t, pass(LongestSleep))
+	})
+}
+
+func TestItDoesNotPollIfItIsToldNotTo(t *testing.T) {
+	run(t, func(t require.TestingT, s *service, pass func(time.Duration) []time.Time) {
+		s.interval, s.noPolls = api.DefaultInterval, true
+		pass(time.Minute)
+		checks := pass(time.Hour)
+		assert.GreaterOrEqual(t, len(checks), 12)
+		assert.Len(t, checks, s.calls)
 	})
 }
 

@@ -3,18 +3,23 @@ package cli_test
 import (
 	"encoding/csv"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cli/webhook"
 	"regioncheck/internal/geo"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
@@ -66,6 +71,20 @@ func TestServersFromEnrolmentToReport(t *testing.T) {
 	assert.Contains(t, run(0, "fleet", "enrol", "servers.csv"), "Added 2")
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "token"), []byte(run(0, "fleet", "tokens", "create")), 0o600))
 
+	var posted sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var message webhook.Message
+		assert.NoError(t, json.UnmarshalRead(r.Body, &message))
+		for _, change := range message.Data.Changes {
+			posted.Store(change.Server+" "+string(change.Cause), change.Flagged)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	notify := lab.Command(append(lab.Env(lab.APIKeys[sandbox.Tenant]), "REGIONCHECK_WEBHOOK_SECRET="+strings.Repeat("A", 32)),
+		"fleet", "notify", receiver.URL, "--cursor", filepath.Join(dir, "cursor"))
+	require.NoError(t, notify.Start())
+	t.Cleanup(func() { _ = notify.Wait() })
+
 	stop := startAgent("honest", labtest.Denver)
 	startAgent("moved", geo.Point{Lat: 41.79, Lon: -107.24}) // Rawlins, which two verifiers can tell from Denver
 	await("honest", func(s api.ServerStatus) bool { return s.State == api.StateConfirmed })
@@ -79,6 +98,14 @@ func TestServersFromEnrolmentToReport(t *testing.T) {
 
 	stop()
 	await("honest", func(s api.ServerStatus) bool { return s.Cause == api.CauseStopped })
+	require.Eventually(t, func() bool {
+		moved, _ := posted.Load("moved not_at_site")
+		stopped, _ := posted.Load("honest stopped")
+		return moved == true && stopped == true
+	}, time.Minute, 100*time.Millisecond, "both flags reach the webhook")
+	require.NoError(t, notify.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, notify.Wait())
+	assert.FileExists(t, filepath.Join(dir, "cursor"))
 	run(0, "fleet", "remove", "honest", "moved")
 	run(0, "fleet", "status")
 

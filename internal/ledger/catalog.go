@@ -3,8 +3,12 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -50,7 +54,10 @@ func (c *Client) Changes(ctx context.Context, afterRev uint64, wait time.Duratio
 		if page.Full {
 			// The pages of a scan are of different moments. The changes since it began make them one.
 			all, more = page, page.Rev != 0
-			if all.Put, err = c.scanAll(ctx, skip, more); err != nil {
+			if !more {
+				return all, nil
+			}
+			if all.Put, err = c.scanAll(ctx, skip); err != nil {
 				return Changes{}, err
 			}
 		} else {
@@ -63,15 +70,50 @@ func (c *Client) Changes(ctx context.Context, afterRev uint64, wait time.Duratio
 	}
 }
 
-func (c *Client) scanAll(ctx context.Context, skip []string, more bool) (all []Entry, err error) {
-	for r := (Range{To: LastKey, Skip: skip}); more; more = r.From != "" {
-		page, err := c.Scan(ctx, r)
-		if err != nil {
-			return nil, err
+// scansAtOnce is how many reads a copy of the whole catalog may have under way.
+const scansAtOnce = 8
+
+// scanAll reads every key. It cannot know how they are spread, so after each page it guesses: the keys that begin as all of
+// that page's did are some pages more, and another reader, if one is free, takes those after them.
+func (c *Client) scanAll(ctx context.Context, skip []string) ([]Entry, error) {
+	var mu sync.Mutex
+	pages := map[string][]Entry{} // by where each begins
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(scansAtOnce)
+	var read func(r Range) error
+	read = func(r Range) error {
+		for {
+			page, err := c.Scan(ctx, r)
+			mu.Lock()
+			pages[r.From] = page.Entries
+			mu.Unlock()
+			if err != nil || page.Next == "" {
+				return err
+			}
+			rest := Range{From: sharedStart(r.From, page.Next) + LastKey, To: r.To, Skip: skip}
+			if page.Next < rest.From && rest.From < rest.To && readers.TryGo(func() error { return read(rest) }) {
+				r.To = rest.From
+			}
+			r.From = page.Next
 		}
-		all, r.From = append(all, page.Entries...), page.Next
 	}
-	return all, nil
+	readers.Go(func() error { return read(Range{To: LastKey, Skip: skip}) })
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	var inOrder [][]Entry
+	for _, from := range slices.Sorted(maps.Keys(pages)) {
+		inOrder = append(inOrder, pages[from])
+	}
+	return slices.Concat(inOrder...), nil
+}
+
+func sharedStart(a, b string) string {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
 }
 
 // merge lays a page over those before. A key that changed between them is in both.

@@ -58,8 +58,7 @@ type Data struct {
 
 // ParseSecret reads a secret as receivers' libraries take it.
 func ParseSecret(text string) ([]byte, error) {
-	encoded := strings.TrimPrefix(strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")), secretPrefix)
-	secret, err := base64.StdEncoding.DecodeString(encoded)
+	secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(text, secretPrefix))
 	if err != nil || len(secret) < leastSecretBytes {
 		return nil, fmt.Errorf("the secret must be at least %d bytes in base64, as 'openssl rand -base64 32' prints it", leastSecretBytes)
 	}

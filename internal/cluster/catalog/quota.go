@@ -79,12 +79,12 @@ type allowance struct {
 // ScaleAllowance charges the change as if its tenant had so many times the allowance.
 func (tx *Tx) ScaleAllowance(times int) { tx.scale = times }
 
-func (c *Catalog) allowance(tenant string, scale int) allowance {
+func (c *Catalog) allowance(tenant string) allowance {
 	if tenant == "" {
 		return allowance{}
 	}
 	known, _ := c.allowances.LoadOrStore(tenant, rate.NewLimiter(rate.Limit(allowanceBytes/(24*time.Hour).Seconds()), allowanceBytes))
-	return allowance{known.(*rate.Limiter), max(1, scale)}
+	return allowance{bytes: known.(*rate.Limiter), scale: 1}
 }
 
 func (a allowance) check(parts []ledger.Txn) error {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"maps"
+	"runtime"
 	"strings"
 	"sync"
 
@@ -65,7 +66,7 @@ func (s *Snapshot) with(changes ledger.Changes) (*Snapshot, error) {
 	values, failures := make([]any, len(changes.Put)), make([]error, len(changes.Put))
 	workers := 1 // A change must leave the other cores to checks. No check is served without a whole copy.
 	if changes.Full {
-		workers = 4
+		workers = max(4, runtime.GOMAXPROCS(0)/2)
 	}
 	parallel.AtMost(workers, changes.Put, func(i int, entry *ledger.Entry) {
 		if kind, _, _ := strings.Cut(entry.Key, "/"); decoders[kind] != nil {

@@ -105,7 +105,8 @@ func (c *Catalog) UpdateFor(ctx context.Context, tenant string, change func(tx *
 }
 
 func (tx *Tx) save(tenant string) error {
-	allowance := tx.catalog.allowance(tenant, tx.scale)
+	allowance := tx.catalog.allowance(tenant)
+	allowance.scale = max(1, tx.scale)
 	if err := allowance.check(tx.parts); err != nil && !tx.admitted {
 		return err
 	}

@@ -62,6 +62,7 @@ type Request struct {
 	changed  bool // Change has succeeded
 	// untimed is a JSON route's context before its time limit.
 	untimed context.Context
+	allowed time.Duration // beyond requestTimeout
 	// cleanups run once the request is answered.
 	cleanups []func()
 }
@@ -105,11 +106,14 @@ func (rt *Router) ForTenant(pattern string, scope api.Scope, handle func(r *Requ
 // Pad makes the answer fill a packet, so that it is lost wherever large packets are.
 func (r *Request) Pad() { r.exchange.Header().Set(calls.PaddingHeader, calls.Padding) }
 
-func (r *Request) startClock() { r.Allow(0) }
-
-// Allow starts a JSON route's time limit again, and makes it longer for work that is known to take some time.
+// Allow makes a JSON route's time limit longer, for work that is known to take some time.
 func (r *Request) Allow(more time.Duration) {
-	ctx, cancel := context.WithTimeout(r.untimed, requestTimeout+more)
+	r.allowed = more
+	r.startClock()
+}
+
+func (r *Request) startClock() {
+	ctx, cancel := context.WithTimeout(r.untimed, requestTimeout+r.allowed)
 	r.Request, r.cleanups = r.WithContext(ctx), append(r.cleanups, cancel)
 }
 

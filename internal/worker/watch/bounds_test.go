@@ -40,7 +40,7 @@ func TestALongListIsRefusedWholeOrSavedInSmallParts(t *testing.T) {
 	}
 	assert.Len(t, serversOf(r.Catalog.Snapshot(), cobalt), len(list))
 	apitest.RequireProblem(t, r.tenant.Do(t.Context(), "POST", "/v1/fleet/servers", make([]struct{}, api.MaxListedServers+1), nil),
-		api.CodeTooLarge, "50000 items")
+		api.CodeTooLarge, "100000 items")
 }
 
 func TestAReportOfManyFormerServersComesInPeriods(t *testing.T) {

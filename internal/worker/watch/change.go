@@ -40,6 +40,7 @@ type change struct {
 // changeFor saves what edit does for a request, unless it refuses any of it.
 func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (any, error) {
 	var answer any
+	var own mark
 	first, err := r.Change(func(tx *catalog.Tx) (_ any, err error) {
 		if tx.Resumed() { // Its plan is saved.
 			return answer, finishStored(tx, r.Tenant)
@@ -48,11 +49,15 @@ func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (an
 		if err != nil {
 			return nil, err
 		}
+		own = c.Mark
 		if answer, err = edit(c); err != nil {
 			return nil, err
 		}
 		return answer, c.finish()
 	})
+	if saving, found := unfinished.Get(s.Catalog.Snapshot(), r.Tenant); err != nil && found && *saving == own {
+		return nil, errAccepted
+	}
 	if err == nil && unfinished.RevisionOf(s.Catalog.Snapshot(), r.Tenant) != 0 { // A repeat can find its plan half saved.
 		_, err = s.syncWhole(r.Context(), r.Tenant)
 	}

@@ -38,16 +38,29 @@ func (e *enrolled) Needs(snapshot *catalog.Snapshot) serving.Needs {
 	for tenant := range watchers.All(snapshot, "") {
 		own := e.byTenant[tenant]
 		if revision := watchers.RevisionOf(snapshot, tenant); own.revision != revision {
-			own = summary{revision: revision}
-			for _, s := range servers.All(snapshot, scoped(tenant, "")) {
-				own.Add(tenant, &s.Server)
-			}
+			own = summary{needsOf(snapshot, tenant), revision}
 		}
 		next.byTenant[tenant] = own
 		next.all.Join(own.Needs)
 	}
 	*e = next
 	return e.all.Needs
+}
+
+func needsOf(snapshot *catalog.Snapshot, tenant string) (needs serving.Needs) {
+	var quickest *server
+	lastIn := map[string]*server{}
+	for _, s := range servers.All(snapshot, scoped(tenant, "")) {
+		lastIn[s.Region] = s
+		if quickest == nil || s.IntervalSeconds < quickest.IntervalSeconds {
+			quickest = s
+			needs.Add(tenant, &s.Server)
+		}
+	}
+	for _, s := range lastIn {
+		needs.Add(tenant, &s.Server)
+	}
+	return needs
 }
 
 // Submits takes note of a server's submission, for coordinator.Config.

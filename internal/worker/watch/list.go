@@ -24,7 +24,10 @@ var (
 	unfinished = catalog.NewKind[mark]("fleetunfinished").Unlisted()
 )
 
-var errUnfinished = api.RetryLater(api.CodeUnavailable, time.Second, "a list of the tenant's servers is being saved")
+var (
+	errUnfinished = api.RetryLater(api.CodeUnavailable, time.Second, "a list of the tenant's servers is being saved")
+	errAccepted   = api.RetryLater(api.CodeUnavailable, time.Second, "the list has been accepted and will be applied whole, but is still being saved")
+)
 
 // timeToSave is four times what the parts of a list take on a quiet ledger.
 func timeToSave(servers int) time.Duration {

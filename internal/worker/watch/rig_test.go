@@ -130,7 +130,7 @@ func (s *Service) status(ctx context.Context, tenant string) (*api.FleetStatus, 
 	if err != nil {
 		return nil, err
 	}
-	return s.statusIn(taken, api.FleetQuery{})
+	return s.statusIn(taken, api.FleetQuery{Limit: api.LargeFleet})
 }
 
 func tableOf[T any, V compact.Value[T]](values map[string]V) compact.Table[T, V] {

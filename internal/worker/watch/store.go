@@ -25,9 +25,6 @@ const (
 	storeAfter      = 10_000
 	storeAfterMost  = 400_000
 	storeAfterEdits = 200
-
-	// claimLasts is for how long a claim may stand still.
-	claimLasts = 3 * time.Second
 )
 
 // claims are kept by tenant.
@@ -104,7 +101,7 @@ func (s *Service) awaitClaim(ctx context.Context, w *storing) (revision uint64, 
 		switch latest := claims.RevisionOf(snapshot, w.tenant); {
 		case sealOf(snapshot, w.tenant) != w.last:
 			return 0, errOvertaken
-		case latest == 0, latest == revision && time.Since(since) > claimLasts:
+		case latest == 0, latest == revision && time.Since(since) > s.claimLasts:
 			return latest, nil
 		case latest != revision:
 			revision, since = latest, time.Now()

@@ -14,9 +14,15 @@ import (
 
 // sweep visits some servers, on every core. Each visit gets a fold of its own, and may touch only its server's memory and account.
 func (f *fold) sweep(all []*server, visit func(own *fold, i int)) {
+	const run = 4096
+	shardOf := make([]uint8, len(all))
+	parallel.Each(slices.Collect(slices.Chunk(all, run)), func(number int, some *[]*server) { // Each stamp is a miss of the cache.
+		for i, s := range *some {
+			shardOf[number*run+i] = uint8(compact.ShardOf(s.Stamp))
+		}
+	})
 	var shards [compact.Shards][]int32
-	for i, s := range all {
-		shard := compact.ShardOf(s.Stamp)
+	for i, shard := range shardOf {
 		shards[shard] = append(shards[shard], int32(i))
 	}
 	busy := slices.DeleteFunc(shards[:], func(places []int32) bool { return len(places) == 0 })

@@ -69,6 +69,8 @@ type Service struct {
 	serverDays int
 	// partRecords is how many a stored part has, and stepBytes about the most of them that one entry of the log has.
 	partRecords, stepBytes int
+	// claimLasts is for how long another coordinator's store may stand still.
+	claimLasts time.Duration
 	// feedPages is how many a tenant's feed keeps.
 	feedPages int
 	// largeFleet is api.LargeFleet.
@@ -82,7 +84,7 @@ func New(config Config) *Service {
 	})
 	return &Service{
 		Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
-		partRecords: 1000, stepBytes: 512 << 10, feedPages: 10_000, largeFleet: api.LargeFleet,
+		partRecords: 1000, stepBytes: 512 << 10, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet,
 	}
 }
 

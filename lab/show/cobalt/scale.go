@@ -1,6 +1,7 @@
 package cobalt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,9 @@ func scaleCommand() *cobra.Command {
 		Use:   "scale",
 		Short: "Watch a million servers of one tenant, and time what it asks about them",
 		Long: `Start all 400 verifiers, enrol the servers from CSV files, and run the real agent for each over the emulated link. One in 180 is
-misplaced. Time one site's status and a statement for ten servers, kill a coordinator and time the return of its states, and
-hold every server's state against the truth. A million servers take 32 cores and 64 GiB.`,
+misplaced, and ten are moved. Time the feed of changes, one site's status and a statement for ten servers. Kill a
+coordinator, time the return of its states, and hold every server's state against the truth.
+A million servers take 32 cores and 64 GiB.`,
 		Example: `  regionlab fleet scale
   regionlab fleet scale --servers 25000 --length 6m`,
 		Args: cobra.NoArgs,
@@ -86,7 +88,8 @@ func (s *show) grow(ctx context.Context) error {
 	lists := slices.Collect(slices.Chunk(s.servers, api.MaxListedServers))
 	enrolled := make(chan []*server, len(lists))
 	var checked atomic.Int64
-	var jobs errgroup.Group
+	end := ctx
+	jobs, ctx := errgroup.WithContext(ctx)
 	jobs.Go(func() error {
 		defer close(enrolled)
 		for _, list := range lists {
@@ -118,12 +121,47 @@ func (s *show) grow(ctx context.Context) error {
 		}
 		return nil
 	})
+	jobs.Go(func() error { return s.moveAndListen(ctx, &checked) })
 	if err := jobs.Wait(); err != nil {
 		return err
 	}
-	err := sleep.Until(ctx, s.startedAt.Add(s.length))
+	err := sleep.Until(end, s.startedAt.Add(s.length))
 	s.figure("after %v, %d servers have had a verdict", since(s.startedAt), checked.Load())
 	return err
+}
+
+// moveAndListen moves some of the first servers abroad once a tenth of all have been checked, and times how soon the feed flags them.
+func (s *show) moveAndListen(ctx context.Context, checked *atomic.Int64) error {
+	for checked.Load() < int64(len(s.servers)/10) {
+		if err := sleep.For(ctx, time.Second); err != nil || time.Since(s.startedAt) > s.length {
+			return cmp.Or(err, errors.New("under a tenth of the servers have had a verdict"))
+		}
+	}
+	untold, amsterdam, began := map[string]bool{}, siteNamed("Amsterdam"), time.Now()
+	for _, each := range s.servers[:len(s.servers)/20] {
+		if each.truth.Name == home && !each.misplaced() && len(untold) < cheatSize {
+			each.cheat, untold[each.name] = "moved", true
+			each.put(amsterdam, s.links[amsterdam.Name])
+		}
+	}
+	moved := len(untold)
+	for cursor := ""; len(untold) > 0 && time.Since(began) < 2*s.interval; {
+		page, err := client.Retry(ctx, time.Minute, func(ctx context.Context) (api.StateChanges, error) { return s.tenant.FleetChanges(ctx, cursor) })
+		if err == nil && !page.More {
+			err = sleep.For(ctx, time.Second)
+		}
+		if err != nil {
+			return err
+		}
+		for _, change := range page.Changes {
+			if change.Flagged {
+				delete(untold, change.Server)
+			}
+		}
+		cursor = page.Next
+	}
+	s.expect(len(untold) == 0, "of %d servers moved to Amsterdam, the feed had told of %d after %v", moved, moved-len(untold), since(began))
+	return nil
 }
 
 // question times what a tenant asks about a few of its servers.
@@ -205,7 +243,7 @@ func (s *show) judgeAll(ctx context.Context) error {
 		if state := states[each.name]; each.misplaced() {
 			misplaced[labelOf(state)]++
 			fooled += count(!state.ConfirmedAt.IsZero())
-		} else {
+		} else if each.cheat == "" {
 			honest[labelOf(state)]++
 			alarms += count(state.Flagged)
 		}

@@ -1,0 +1,126 @@
+package watch
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/apitest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+)
+
+// news lets some coordinators take a census, and returns the changes after a cursor, which it moves on.
+func (r *rig) news(cursor *string, coordinators ...*Service) (lines []string) {
+	r.serve(10 * time.Second)
+	for _, each := range coordinators {
+		require.NoError(r.t, each.Catalog.Load(r.t.Context()))
+		require.NoError(r.t, each.keepUp(r.t.Context(), cobalt))
+	}
+	answer, err := r.tenant.FleetChanges(r.t.Context(), *cursor)
+	require.NoError(r.t, err)
+	require.False(r.t, answer.More)
+	if *cursor = answer.Next; answer.Missed {
+		lines = append(lines, "missed")
+	}
+	for _, c := range answer.Changes {
+		line := fmt.Sprintln(c.Server, c.PreviousState, ">", c.State, c.Cause, map[bool]string{true: "flagged"}[c.Flagged], map[bool]string{true: "removed"}[c.Removed])
+		lines = append(lines, strings.Join(strings.Fields(line), " "))
+	}
+	return lines
+}
+
+func TestTheFeedTellsEachChangeOnceWhicheverCoordinatorsRun(t *testing.T) {
+	r, cursor := newRig(t), ""
+	second := r.coordinator()
+	r.enrol("a", "b")
+	assert.Empty(t, r.news(&cursor, r.Service, second))
+	r.check("a", honest)
+	r.check("b", honest)
+	assert.Empty(t, r.news(&cursor, r.Service, second))
+	r.serve(3 * interval)
+	r.check("b", honest)
+	assert.Equal(t, []string{"a > silent stopped flagged"}, r.news(&cursor, r.Service, second, r.coordinator()))
+	r.check("a", honest)
+	assert.Equal(t, []string{"a silent > confirmed"}, r.news(&cursor, second, r.Service))
+
+	r.fail(time.Hour)
+	assert.Empty(t, r.news(&cursor, r.Service), "an outage says nothing of a server")
+	r.serve(3 * interval)
+	r.check("b", casper)
+	assert.Equal(t, []string{"b > outside flagged", "a > silent stopped flagged"}, r.news(&cursor, r.coordinator(), second))
+
+	r.remove("b")
+	assert.Equal(t, []string{"b outside > removed"}, r.news(&cursor, r.Service, second))
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return r.Forget(t.Context(), tx, cobalt, "b") }))
+	assert.Equal(t, []string{
+		"a > silent stopped flagged", "a silent > confirmed", "(erased) > outside flagged", "a > silent stopped flagged", "(erased) outside > removed",
+	}, r.news(new("")))
+	assert.Empty(t, r.news(new(api.ChangesFromNow)))
+
+	others, err := r.other.FleetChanges(t.Context(), "")
+	require.NoError(t, err)
+	assert.Empty(t, others.Changes)
+	for _, wrong := range []string{"yesterday", "-1", "99999999999"} {
+		_, err = r.tenant.FleetChanges(t.Context(), wrong)
+		apitest.RequireProblem(t, err, api.CodeBadRequest, "after must")
+	}
+}
+
+func TestSilenceIsToldThoughNoVerdictComes(t *testing.T) {
+	r, cursor := newRig(t), ""
+	r.enrol("a")
+	r.check("a", honest)
+	assert.Empty(t, r.news(&cursor, r.Service))
+	r.serve(3 * interval)
+	assert.Equal(t, []string{"a > silent stopped flagged"}, r.news(&cursor, r.Service))
+}
+
+func TestACoordinatorThatWasPausedTellsNothingOutOfDate(t *testing.T) {
+	r, cursor := newRig(t), ""
+	r.enrol("a")
+	r.check("a", honest)
+	paused := r.coordinator()
+	stale, err := paused.censusOf(t.Context(), cobalt)
+	require.NoError(t, err)
+	r.serve(3 * interval)
+	require.Len(t, r.news(&cursor, r.Service), 1)
+	require.NoError(t, paused.Catalog.Load(t.Context()))
+	require.NoError(t, paused.tell(t.Context(), &teller{}, stale))
+	assert.Empty(t, r.news(&cursor))
+
+	r.check("a", honest)
+	r.serve(10 * time.Second)
+	paused.Catalog = catalog.New(&pausing{r.store, 1, func() { require.NoError(t, r.keepUp(t.Context(), cobalt)) }})
+	assert.Equal(t, []string{"a silent > confirmed"}, r.news(&cursor, paused))
+}
+
+func TestAFullFeedSaysThatItHasDroppedChanges(t *testing.T) {
+	r, cursor := newRig(t), ""
+	r.feedPages = 2
+	r.enrol("a", "b", "c", "d")
+	var cursors []string
+	for _, name := range []string{"a", "b", "c", "d"} {
+		r.check(name, casper)
+		assert.Equal(t, []string{name + " > outside flagged"}, r.news(&cursor, r.Service))
+		cursors = append(cursors, cursor)
+	}
+	assert.Equal(t, []string{"missed", "c > outside flagged", "d > outside flagged"}, r.news(&cursors[0]))
+	assert.Equal(t, []string{"c > outside flagged", "d > outside flagged"}, r.news(&cursors[1]))
+}
+
+func TestThereIsNoFeedUntilTheUpgradeIsFinished(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	r.enrol("a")
+	r.check("a", casper)
+	require.NoError(t, r.keepUp(t.Context(), cobalt))
+	assert.Zero(t, feedHeads.RevisionOf(r.Catalog.Snapshot(), cobalt))
+	_, err := r.tenant.FleetChanges(t.Context(), "")
+	apitest.RequireProblem(t, err, api.CodeConflict, "upgrade")
+}
