@@ -110,6 +110,9 @@ func (tx *Tx) save(tenant string) error {
 	if err := allowance.check(tx.parts); err != nil && !tx.admitted {
 		return err
 	}
+	// A long change may read one entry for each of its items, and every part carries all the guards.
+	slices.SortFunc(tx.guards, func(a, b ledger.Cond) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Rev, b.Rev)) })
+	tx.guards = slices.Compact(tx.guards)
 	var next time.Time
 	for _, part := range tx.parts {
 		if err := sleep.Until(tx.ctx, next); err != nil {

@@ -37,6 +37,7 @@ func TestALongListIsRefusedWholeOrSavedInSmallParts(t *testing.T) {
 	assert.Equal(t, len(list), result.Added)
 	for _, part := range r.store.Saved[before:] {
 		assert.LessOrEqual(t, len(part.Put), 2*partSize+3)
+		assert.Less(t, len(part.If), 10)
 	}
 	assert.Len(t, serversOf(r.Catalog.Snapshot(), cobalt), len(list))
 	apitest.RequireProblem(t, r.tenant.Do(t.Context(), "POST", "/v1/fleet/servers", make([]struct{}, api.MaxListedServers+1), nil),
