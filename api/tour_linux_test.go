@@ -148,7 +148,7 @@ func (s *server) fleet(t *testing.T) {
 
 	from := url.QueryEscape(time.Now().Add(-time.Hour).Format(time.RFC3339))
 	days := time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly) + "T00:00:00Z"
-	for _, path := range []string{"tokens", "status", "status?site=den&state=silent&flagged=true", "report?from=" + from, "statement?from=" + days, "metrics"} {
+	for _, path := range []string{"changes", "status?limit=1", "tokens", "status", "status?site=den&state=silent&flagged=true", "report?from=" + from, "statement?from=" + days, "metrics"} {
 		ok[none](t, s, key, "GET /v1/fleet/"+path, nil)
 	}
 	ok[none](t, s, key, "DELETE /v1/fleet/tokens/"+token.ID, nil)

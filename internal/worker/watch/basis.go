@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -95,9 +94,6 @@ func (s *Service) storeToday(ctx context.Context, f *fold, label string) (*day, 
 		if err := s.storeUntilNow(ctx, f); err != nil {
 			return nil, err
 		}
-		today := f.Today
-		today.Accounts, today.Borders = today.Accounts.Clone(), slices.Clone(today.Borders)
-		return &today, nil
 	}
 	kept, _, err := storedProgress.Get(ctx, s.Catalog, f.tenant)
 	if err != nil {

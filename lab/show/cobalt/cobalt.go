@@ -44,14 +44,22 @@ var acts = []string{"states", "moves", "outage", "statement", "one-process"}
 const scaleAct = "scale"
 
 type options struct {
-	play                   []string
+	play, verifiers        []string
 	program, fleet, delays string
 	interval, spread       time.Duration
 	share, slow            float64
 	stay                   bool
-	// Only scaleAct has a count of servers, and a length.
-	count  int
-	length time.Duration
+	// Only scaleAct has a count of servers, a length, and perhaps one site for all.
+	site string
+	// balanced is the share of its agents that call through the crowd's balancer.
+	balanced float64
+	count    int
+	length   time.Duration
+}
+
+// sites are those of the world that are played.
+func (o *options) sites() []world.Site {
+	return slices.DeleteFunc(slices.Clone(world.Sites()), func(site world.Site) bool { return o.site != "" && site.Name != o.site })
 }
 
 type show struct {
@@ -62,6 +70,7 @@ type show struct {
 	tenant  *client.Client
 	servers []*server
 	agents  sync.WaitGroup
+	crowd   *crowd
 	// links are by the name of a site, and each has its own address.
 	links               map[string]*load.Generator
 	liar                atomic.Pointer[liar]
@@ -91,22 +100,22 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	countries := map[string]bool{}
-	for _, site := range world.Sites() {
-		countries[site.Promised] = true
-	}
-	servers, err := newServers(o.share, slices.Contains(o.play, "moves"))
+	servers, err := newServers(o.sites(), o.share, slices.Contains(o.play, "moves"))
 	if err != nil {
 		return err
+	}
+	for _, each := range servers {
+		countries[each.stated.Promised] = true
 	}
 	cores := spareCores()
 	o.fit(len(servers), cores)
 	fmt.Fprintf(out, "      with %.0f cores to spare: --interval %v --spread %v --slow %v\n", cores, o.interval, o.spread, o.slow)
 	s := &show{
-		options: o, servers: servers, out: out, log: slog.New(slog.NewJSONHandler(log, nil)), dir: dir,
+		options: o, crowd: newCrowd(), servers: servers, out: out, log: slog.New(slog.NewJSONHandler(log, nil)), dir: dir,
 		links: map[string]*load.Generator{}, firstDay: time.Now().UTC().Truncate(24 * time.Hour),
 	}
 	if s.Sandbox, err = sandbox.Start(ctx, o.program, dir, sandbox.Config{
-		Fleet: o.fleet, Verifiers: []string{"*"}, Regions: slices.Sorted(maps.Keys(countries)), Tenants: []string{tenant},
+		Fleet: o.fleet, Verifiers: o.verifiers, Regions: slices.Sorted(maps.Keys(countries)), Tenants: []string{tenant},
 		Coordinators: coordinators, Replicas: 3, Slow: o.slow,
 	}); err != nil {
 		return err
@@ -159,15 +168,22 @@ func (s *show) newLinks(lines int) (*load.Generator, error) {
 // place puts each server at its true site, behind that site's address.
 func (s *show) place(context.Context) error {
 	for _, each := range s.servers {
-		if s.links[each.truth.Name] == nil {
-			links, err := s.newLinks(1)
-			if err != nil {
-				return err
-			}
-			s.links[each.truth.Name] = links
+		if err := s.putAt(each, each.truth); err != nil {
+			return err
 		}
-		each.put(each.truth, s.links[each.truth.Name])
 	}
+	return nil
+}
+
+func (s *show) putAt(each *server, at world.Site) error {
+	if s.links[at.Name] == nil {
+		links, err := s.newLinks(1)
+		if err != nil {
+			return err
+		}
+		s.links[at.Name] = links
+	}
+	each.put(at, s.links[at.Name])
 	return nil
 }
 

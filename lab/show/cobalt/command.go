@@ -14,7 +14,7 @@ import (
 
 // Command returns `regionlab fleet`.
 func Command() *cobra.Command {
-	var o options
+	o := options{verifiers: []string{"*"}}
 	cmd := &cobra.Command{
 		Use:   "fleet",
 		Short: "Watch Cobalt's 9,000 servers through moves, a lying verifier and an outage",

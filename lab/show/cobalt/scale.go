@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,6 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/lab/cluster"
 	"regioncheck/lab/run/scenario"
-	"regioncheck/lab/world"
 )
 
 const (
@@ -41,15 +41,18 @@ misplaced, and ten are moved. Time the feed of changes, one site's status and a 
 coordinator, time the return of its states, and hold every server's state against the truth.
 A million servers take 32 cores and 64 GiB.`,
 		Example: `  regionlab fleet scale
-  regionlab fleet scale --servers 25000 --length 6m`,
+  regionlab fleet scale --servers 25000 --length 6m --site 'Frankfurt am Main' --verifiers 'fra-*,ams-*,par-*,zrh-*,muc-*,ber-*'`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if count < hallServers || o.slow < 1 || o.interval < api.MinInterval {
 				return fmt.Errorf("--servers must be at least %d, --slow at least 1, and --interval at least 5s", hallServers)
 			}
 			inWorld := 0
-			for _, site := range world.Sites() {
+			for _, site := range o.sites() {
 				inWorld += site.Servers
+			}
+			if inWorld == 0 {
+				return fmt.Errorf("the world has no site %q", o.site)
 			}
 			o.count, o.share, o.spread = count, float64(count)/float64(inWorld), o.interval
 			if o.program == "" {
@@ -57,6 +60,7 @@ A million servers take 32 cores and 64 GiB.`,
 					return err
 				}
 			}
+			debug.SetGCPercent(150)
 			return run(cmd.Context(), cmd.OutOrStdout(), o)
 		},
 	}
@@ -65,21 +69,28 @@ A million servers take 32 cores and 64 GiB.`,
 	flags.DurationVar(&o.interval, "interval", api.DefaultInterval, "their interval, over which their agents also start")
 	flags.DurationVar(&o.length, "length", 11*time.Minute, "how long after the first enrolment the questions begin")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, for a machine that is too busy to keep time")
+	flags.Float64Var(&o.balanced, "balanced", 0, "the share of agents that use kept connections, as behind a load balancer that ends their TLS")
+	flags.StringVar(&o.site, "site", "", "put all the servers at this one of the world's sites")
+	flags.StringSliceVar(&o.verifiers, "verifiers", []string{"*"}, "the ids or patterns of those that run")
 	flags.StringVar(&o.program, "program", "", "the regioncheck to run, by default the one beside this program")
 	return cmd
 }
 
 // subdivide shuffles the servers, so that no site starts all at once, and gives each its hall and its customer.
-func (s *show) subdivide(context.Context) error {
+func (s *show) subdivide(ctx context.Context) (err error) {
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(s.servers), func(i, j int) { s.servers[i], s.servers[j] = s.servers[j], s.servers[i] })
 	s.servers = s.servers[:s.count]
 	placed := map[string]int{}
 	for i, each := range s.servers {
 		each.hall = fmt.Sprint(" hall ", placed[each.stated.Name]/hallServers+1)
 		each.label = fmt.Sprint("customer-", i/customerServers+1)
+		each.balanced = float64(i%100) < 100*s.balanced
 		placed[each.stated.Name]++
 	}
-	return nil
+	if s.crowd.balancer, err = client.New(client.Config{URLs: s.URLs, RootCAs: s.Roots(), Unbatched: true}); err == nil {
+		context.AfterFunc(ctx, s.crowd.balancer.Close)
+	}
+	return err
 }
 
 // grow enrols the servers list by list, and meanwhile starts the agents of those that are enrolled.
@@ -88,8 +99,7 @@ func (s *show) grow(ctx context.Context) error {
 	lists := slices.Collect(slices.Chunk(s.servers, api.MaxListedServers))
 	enrolled := make(chan []*server, len(lists))
 	var checked atomic.Int64
-	end := ctx
-	jobs, ctx := errgroup.WithContext(ctx)
+	jobs, growing := errgroup.WithContext(ctx)
 	jobs.Go(func() error {
 		defer close(enrolled)
 		for _, list := range lists {
@@ -114,20 +124,27 @@ func (s *show) grow(ctx context.Context) error {
 			for _, each := range list {
 				next = next.Add(s.spread / time.Duration(len(s.servers)))
 				each.checked = func() { checked.Add(1) }
-				if err := errors.Join(sleep.Until(ctx, next), s.start(ctx, each)); err != nil {
+				if err := s.startAt(ctx, each, next); err != nil {
 					return err
 				}
 			}
 		}
 		return nil
 	})
-	jobs.Go(func() error { return s.moveAndListen(ctx, &checked) })
+	jobs.Go(func() error { return s.moveAndListen(growing, &checked) })
 	if err := jobs.Wait(); err != nil {
 		return err
 	}
-	err := sleep.Until(end, s.startedAt.Add(s.length))
+	err := sleep.Until(ctx, s.startedAt.Add(s.length))
 	s.figure("after %v, %d servers have had a verdict", since(s.startedAt), checked.Load())
 	return err
+}
+
+func (s *show) startAt(ctx context.Context, each *server, at time.Time) error {
+	if time.Until(at) > 0 { // On a busy machine even a wait of no time takes some.
+		_ = sleep.Until(ctx, at)
+	}
+	return cmp.Or(ctx.Err(), s.start(ctx, each))
 }
 
 // moveAndListen moves some of the first servers abroad once a tenth of all have been checked, and times how soon the feed flags them.
@@ -141,7 +158,9 @@ func (s *show) moveAndListen(ctx context.Context, checked *atomic.Int64) error {
 	for _, each := range s.servers[:len(s.servers)/20] {
 		if each.truth.Name == home && !each.misplaced() && len(untold) < cheatSize {
 			each.cheat, untold[each.name] = "moved", true
-			each.put(amsterdam, s.links[amsterdam.Name])
+			if err := s.putAt(each, amsterdam); err != nil {
+				return err
+			}
 		}
 	}
 	moved := len(untold)
@@ -172,12 +191,14 @@ func (s *show) question(ctx context.Context) error {
 	for range timings {
 		began := time.Now()
 		var err error
-		if status, err = s.tenant.FleetStatus(ctx, api.FleetQuery{Site: first.site()}); err != nil {
+		if status, err = siteStatus(ctx, s.tenant, first); err != nil {
 			return err
 		}
 		sites = append(sites, since(began))
 		began = time.Now()
-		if _, err = s.tenant.FleetStatement(ctx, api.StatementQuery{From: s.firstDay, Label: first.label}); err != nil {
+		if _, err = client.Retry(ctx, time.Minute, func(ctx context.Context) (api.SignedStatement, error) {
+			return s.tenant.FleetStatement(ctx, api.StatementQuery{From: s.firstDay, Label: first.label})
+		}); err != nil {
 			return err
 		}
 		statements = append(statements, since(began))
@@ -186,6 +207,12 @@ func (s *show) question(ctx context.Context) error {
 	s.figure("a statement for %d servers: %v", customerServers, statements)
 	s.reportUsage()
 	return nil
+}
+
+func siteStatus(ctx context.Context, from *client.Client, of *server) (api.FleetStatus, error) {
+	return client.Retry(ctx, 2*time.Minute, func(ctx context.Context) (api.FleetStatus, error) {
+		return from.FleetStatus(ctx, api.FleetQuery{Site: of.site()})
+	})
 }
 
 // reportUsage prints the most memory that any process of each kind has had, and the CPU time of all of them.
@@ -220,9 +247,7 @@ func (s *show) restart(ctx context.Context) error {
 	if err := s.Heal(scenario.Kill, victim); err != nil {
 		return err
 	}
-	if _, err := client.Retry(ctx, 2*time.Minute, func(ctx context.Context) (api.FleetStatus, error) {
-		return alone.FleetStatus(ctx, api.FleetQuery{Site: s.servers[0].site()})
-	}); err != nil {
+	if _, err := siteStatus(ctx, alone, s.servers[0]); err != nil {
 		return err
 	}
 	s.figure("a killed coordinator gave states again after %v", since(began))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -30,9 +31,23 @@ const (
 	customers = 9
 )
 
+// A crowd makes agents take turns at what each would have to itself on a real server: CPU for a handshake, and a descriptor.
+// Without turns, a stall of this process looks to every agent like silent coordinators, and each opens several more connections.
+type crowd struct {
+	handshakes, connections chan struct{}
+	// balancer keeps its connections open, as a load balancer that ends agents' TLS would.
+	balancer *client.Client
+}
+
+func newCrowd() *crowd {
+	return &crowd{handshakes: make(chan struct{}, 2*runtime.GOMAXPROCS(0)), connections: make(chan struct{}, 5000)}
+}
+
 // server is one emulated server and its real agent.
 type server struct {
 	name, label string
+	// balanced has it call through the crowd's balancer.
+	balanced bool
 	// hall ends the name of its stated site.
 	hall          string
 	data          bool
@@ -51,6 +66,8 @@ type server struct {
 
 	// The agent's own connections. Its calls pass through the server, which times the first check.
 	*client.Client
+	crowd      *crowd
+	connected  bool
 	asked      time.Time
 	firstCheck time.Duration
 	checked    func()
@@ -74,7 +91,26 @@ func (s *server) ServiceTime(ctx context.Context) (api.ServiceTime, error) {
 	if s.asked.IsZero() {
 		s.asked = time.Now()
 	}
+	if !s.connected {
+		s.crowd.connections <- struct{}{}
+		s.connected = true
+	}
+	if s.Client != s.crowd.balancer {
+		s.crowd.handshakes <- struct{}{}
+		defer func() { <-s.crowd.handshakes }()
+	}
 	return s.Client.ServiceTime(ctx)
+}
+
+// Close ends every check and poll.
+func (s *server) Close() {
+	if s.Client != s.crowd.balancer {
+		s.Client.Close()
+	}
+	if s.connected {
+		s.connected = false
+		<-s.crowd.connections
+	}
 }
 
 // Submit ends it.
@@ -92,7 +128,7 @@ func (s *server) Submit(ctx context.Context, submission api.Submission) (*api.Ve
 
 // newServers returns a share of each site's servers. A misplaced one is said to be at the nearest
 // site that is in its promised country, which is the hardest to tell from the truth.
-func newServers(share float64, withData bool) ([]*server, error) {
+func newServers(sites []world.Site, share float64, withData bool) ([]*server, error) {
 	var honest []world.Site
 	for _, site := range world.Sites() {
 		r, err := world.Region(site.Promised)
@@ -105,7 +141,7 @@ func newServers(share float64, withData bool) ([]*server, error) {
 	}
 	var all []*server
 	rng := rand.New(rand.NewPCG(1, 1))
-	for _, site := range world.Sites() {
+	for _, site := range sites {
 		stated, nearest := site, math.Inf(1)
 		for _, other := range honest {
 			if km := geo.DistanceKm(site.Position, other.Position); other.Promised == site.Promised && km < nearest {
@@ -143,9 +179,12 @@ func sheetOf(servers []*server, interval time.Duration) ([]byte, error) {
 
 // start runs a server's agent until it is stopped or ctx ends.
 func (s *show) start(ctx context.Context, each *server) (err error) {
-	if each.Client, err = client.New(client.Config{URLs: s.URLs, RootCAs: s.Roots(), Sticky: true}); err != nil {
+	if each.balanced {
+		each.Client = s.crowd.balancer
+	} else if each.Client, err = client.New(client.Config{URLs: s.URLs, RootCAs: s.Roots(), Sticky: true}); err != nil {
 		return err
 	}
+	each.crowd = s.crowd
 	ctx, each.stop = context.WithCancel(ctx)
 	measure := func(ctx context.Context, challenge *api.Challenge) ([][]byte, error) {
 		each.measured = each.machine.Load()

@@ -154,15 +154,6 @@ func (t Table[T, V]) Loader() func(key string, record []byte) error {
 	}
 }
 
-// Clone returns a table that later changes to t do not reach.
-func (t Table[T, V]) Clone() Table[T, V] {
-	clone := t.Empty()
-	for key, record := range t.Records() {
-		clone[ShardOf(key)].put(key, record)
-	}
-	return clone
-}
-
 // MustDecode is Decode for a Table's record, which has been encoded or checked by this process.
 func MustDecode[T any, V Value[T]](record []byte, value V) {
 	if err := Decode(record, value); err != nil {
