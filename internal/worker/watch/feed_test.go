@@ -64,6 +64,9 @@ func TestTheFeedTellsEachChangeOnceWhicheverCoordinatorsRun(t *testing.T) {
 	}, r.news(new("")))
 	assert.Empty(t, r.news(new(api.ChangesFromNow)))
 
+	unwatched, err := r.status(t.Context(), "other")
+	require.NoError(t, err)
+	require.Empty(t, unwatched.Servers)
 	others, err := r.other.FleetChanges(t.Context(), "")
 	require.NoError(t, err)
 	assert.Empty(t, others.Changes)

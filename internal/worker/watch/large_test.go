@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/apitest"
 	"regioncheck/internal/agent"
+	"regioncheck/internal/base/apitest"
 )
 
 func TestPagesHaveEachServerOnce(t *testing.T) {

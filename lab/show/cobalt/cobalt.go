@@ -30,8 +30,9 @@ import (
 const (
 	tenant       = "cobalt"
 	coordinators = 3
-	// A line carries about 1,400 checks a second. One is enough for a site.
-	mostLines = 4
+	// A line carries about 1,400 checks a second, and is given up to checksOnLine.
+	checksOnLine = 1000
+	mostLines    = 4
 )
 
 // ErrWrong ends a run whose output has said what was wrong.
@@ -177,7 +178,11 @@ func (s *show) place(context.Context) error {
 
 func (s *show) putAt(each *server, at world.Site) error {
 	if s.links[at.Name] == nil {
-		links, err := s.newLinks(1)
+		there := 0
+		for _, other := range s.servers {
+			there += count(other.truth.Name == at.Name)
+		}
+		links, err := s.newLinks(min(mostLines, 1+int(float64(there)/s.interval.Seconds())/checksOnLine))
 		if err != nil {
 			return err
 		}
