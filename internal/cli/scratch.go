@@ -31,7 +31,14 @@ func inScratch(ctx context.Context, use func(ctx context.Context, dir string) er
 	if err != nil {
 		return err
 	}
-	err = use(ctx, dir)
+	lock, err := store.Lock(vfs.Default, dir)
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	defer lock.Close()
+	if err = os.WriteFile(filepath.Join(dir, store.UnfinishedFile), nil, 0o600); err == nil {
+		err = use(ctx, dir)
+	}
 	return errors.Join(err, os.RemoveAll(dir))
 }
 

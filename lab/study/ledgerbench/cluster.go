@@ -68,11 +68,15 @@ func serveReplica(ctx context.Context, o options, name string, addrs []string) e
 	if err != nil {
 		return err
 	}
-	r, err := replica.Start(replica.Config{
+	cfg := replica.Config{
 		Identity: id, Dir: filepath.Join(dir, name), Credentials: filepath.Join(dir, name),
 		Listen: members[name], Members: members, Founder: func() bool { return true }, Archive: bucket, PackAtPeak: o.packAtPeak, Window: o.windowMiB << 20,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
-	})
+	}
+	if o.backup {
+		shipBackups(ctx, &cfg)
+	}
+	r, err := replica.Start(cfg)
 	if err != nil {
 		return err
 	}
@@ -121,7 +125,8 @@ func (b *bench) spawn(name string) error {
 		return err
 	}
 	cmd := exec.Command(self, append([]string{
-		"ledger", "--dir", b.dir, "--profiles", b.profiles, fmt.Sprint("--pack-at-peak=", b.packAtPeak), fmt.Sprint("--window=", b.windowMiB), "--serve", name,
+		"ledger", "--dir", b.dir, "--profiles", b.profiles, fmt.Sprint("--pack-at-peak=", b.packAtPeak), fmt.Sprint("--window=", b.windowMiB),
+		fmt.Sprint("--backup=", b.backup), "--serve", name,
 	}, b.addrs...)...)
 	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {

@@ -19,7 +19,7 @@ type options struct {
 	windowMiB                      uint64
 	dir, nodes, profiles           string
 	bodySize, beside, replicaCount int
-	packAtPeak, reader             bool
+	packAtPeak, reader, backup     bool
 }
 
 // Command returns `regionlab ledger`.
@@ -38,7 +38,8 @@ func Command() *cobra.Command {
   erase:N      erases N subjects
   purge        times their leaving the disks and the archive
   catalog:N    adds N MiB to the catalog
-  drop:N       for 15 s, asks for N inclusion proofs a second and drops each after 50 ms`,
+  drop:N       for 15 s, asks for N inclusion proofs a second and drops each after 50 ms
+  recover      kills the replicas, and times a restore from the archive; it must be last`,
 		Example: "  regionlab ledger --dir /var/tmp/bench --window 1024 --pack-at-peak rate:18000:60s rate:18000:60s",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -61,6 +62,7 @@ func Command() *cobra.Command {
 	flags.BoolVar(&o.reader, "reader", false, "give a second tenant one verdict in a hundred, and time its reads")
 	flags.StringVar(&o.nodes, "records", "", "the nodes' `folder` of a run with --keep-data, whose checks are signed and saved again and again in place of random bytes")
 	flags.BoolVar(&o.packAtPeak, "pack-at-peak", false, "pack however fast verdicts come, and let fill wait for the packing")
+	flags.BoolVar(&o.backup, "backup", true, "with an archive, keep a backup there as a real leader does")
 	flags.Uint64Var(&o.windowMiB, "window", 0, "the replicas' window in MiB, or 0 for the default")
 	flags.StringVar(&o.profiles, "profiles", "", "a `folder` for a CPU profile of each replica's first 10 s")
 	flags.StringVar(&serve, "serve", "", "run as the replica of this name; the benchmark starts these itself")
@@ -93,7 +95,7 @@ func run(ctx context.Context, o options, steps []string) error {
 }
 
 func (b *bench) step(ctx context.Context, words []string) error {
-	plain := map[string]func(context.Context) error{"rebuild": b.rebuild, "settle": b.settle}
+	plain := map[string]func(context.Context) error{"rebuild": b.rebuild, "settle": b.settle, "recover": b.recover}
 	counted := map[string]func(context.Context, int) error{"erase": b.erase, "drop": b.dropProofs, "catalog": b.growCatalog}
 	switch {
 	case len(words) == 1 && words[0] == "purge":
