@@ -71,7 +71,7 @@ func (e *engine) shipDuring(term uint64) error {
 	}
 	e.shipment.writer.Store(writer)
 	defer e.shipment.writer.Store(nil)
-	repeat := func(name string, every time.Duration, work func(context.Context) error) {
+	repeat := func(name string, work func(context.Context) error) {
 		defer end()
 		c := chore{engine: e, name: name}
 		defer c.done(nil)
@@ -81,11 +81,11 @@ func (e *engine) shipDuring(term uint64) error {
 			if errors.Is(err, shipping.ErrEnded) {
 				return
 			}
-			next = began.Add(max(every, c.done(unlessEnded(ctx, err))))
+			next = began.Add(max(shipEvery, c.done(unlessEnded(ctx, err))))
 		}
 	}
-	working.Go(func() { repeat(compactChore, packPause, writer.Compact) })
-	repeat(shipChore, shipEvery, func(ctx context.Context) error {
+	working.Go(func() { repeat(compactChore, writer.Compact) })
+	repeat(shipChore, func(ctx context.Context) error {
 		defer e.backupAge() // while the log still has the entry that tells
 		return writer.ShipLog(ctx)
 	})
