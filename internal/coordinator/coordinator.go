@@ -38,6 +38,7 @@ type Ledger interface {
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
 	Now() ledger.Instant
 	Load() meter.Reading
+	admit.Leader
 	MarksDisk() (slow bool, err error)
 	Hindered() bool
 }
@@ -122,6 +123,7 @@ func newOn(q *queue.Queue, config Config) *Coordinator {
 		Now:        func() time.Duration { return time.Since(began) },
 		Cores:      func() meter.Reading { return c.queue.Reading() },
 		Ledger:     c.Ledger.Load,
+		Leader:     c.Ledger,
 		RepeatRate: float64(repeatRate()),
 	})
 	c.metrics = newMetrics(config.Metrics, c.admission)

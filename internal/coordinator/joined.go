@@ -9,10 +9,10 @@ import (
 )
 
 // awaitOthers is await for a save that another submission began. The ledger may have made its reply before this
-// submission came, and have erased the verdict since.
+// submission came, and have erased the verdict since. So the verdict is looked up, unless the save was sent later.
 func (c *Coordinator) awaitOthers(ctx context.Context, s *submitting) (*api.Verdict, error) {
 	signed, err := c.await(ctx, s)
-	if err != nil || s.save.result.Err != nil {
+	if err != nil || s.save.result.Err != nil || s.save.result.Sent.After(s.Arrived) {
 		return signed, err
 	}
 	if err := takeTurn(ctx, c.lookups); err != nil {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/protocol/wire"
 )
 
 // lateReplies saves at once, erases the verdict, and replies a second later.
@@ -38,5 +40,34 @@ func TestARepeatThatJoinsASaveSeesAnErasureThatCameFirst(t *testing.T) {
 		again, err := r.Submit(t.Context(), submission)
 		require.NoError(t, err)
 		require.NotNil(t, again.Redacted)
+	})
+}
+
+// backlogged sends each save a second late, and has no time for look-ups.
+type backlogged struct{ *fakeLedger }
+
+func (l backlogged) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+	time.AfterFunc(time.Second, func() {
+		results := l.save(proposals)
+		results[0].Sent = time.Now()
+		done(results)
+	})
+}
+
+func (backlogged) FindOwed(context.Context, wire.ChallengeID) (ledger.Saved, bool, error) {
+	return ledger.Saved{}, false, context.DeadlineExceeded
+}
+
+func TestARepeatThatJoinsASaveBeforeItIsSentNeedsNoLookUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission := r.measure()
+		r.Ledger = backlogged{r.ledger}
+		var first sync.WaitGroup
+		defer first.Wait()
+		first.Go(func() { _, _ = r.Submit(t.Context(), submission) }) // Only the repeat is looked at.
+		time.Sleep(time.Second / 2)
+		_, err := r.Submit(t.Context(), submission)
+		require.NoError(t, err)
 	})
 }

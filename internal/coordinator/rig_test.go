@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
@@ -278,5 +279,9 @@ func (l *fakeLedger) Head(context.Context, string) (ledger.Head, error) {
 func (l *fakeLedger) Hindered() bool { return l.slowDisk }
 
 func (l *fakeLedger) MarksDisk() (bool, error) { return l.slowDisk, l.diskErr }
+
+func (*fakeLedger) Claim(credit.Claim) {}
+
+func (*fakeLedger) Grant() (credit.Grant, bool) { return credit.Grant{}, false }
 
 func (l *fakeLedger) Load() meter.Reading { return l.load.Read(time.Now()) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ type Client struct {
 	// savedBytes counts saves since the last report.
 	savedBytes atomic.Uint64
 	outbox     outbox
+	claims     claims
+	// number tells this client's reports and claims from another's.
+	number uint64
 	// The saves are metered twice: for admission, and for the reports.
 	admitted, reported meter.Meter
 
@@ -72,7 +76,7 @@ type server struct {
 // NewClient starts connecting to the replicas at addrs. It learns of the others from them.
 func NewClient(id *identity.Identity, addrs []string) *Client {
 	c := &Client{
-		id: id, seeds: slices.Clone(addrs), closed: make(chan struct{}),
+		id: id, number: rand.Uint64(), seeds: slices.Clone(addrs), closed: make(chan struct{}),
 		servers: map[string]*server{}, changed: make(chan struct{}),
 	}
 	if len(addrs) > 0 && id.Role == identity.Coordinator {

@@ -144,6 +144,6 @@ func testAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		l.progress()
 	}
+	require.Eventually(t, func() bool { return idle.Load().Total > 0 }, ledgertest.Patience, 10*time.Millisecond)
 	l.stop()
-	require.Eventually(t, func() bool { return idle.Load().Spare > 0 }, ledgertest.Patience, 10*time.Millisecond)
 }

@@ -130,6 +130,11 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 	if err != nil {
 		return nil, err
 	}
+	if direct == rpc.KindSave {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replyPatience)
+		defer cancel()
+	}
 	marks, _ := c.memory.recall()
 	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: marks, Payload: payload})
 	if errors.Is(err, rpc.ErrRolledBack) {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"regioncheck/internal/ledger/entry"
@@ -100,13 +99,14 @@ func (c *Client) route(kind rpc.Kind) (*rpc.Link, rpc.Kind, <-chan struct{}) {
 func (c *Client) report() {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
-	for id, least := rand.Uint64(), new(placement.Least); ; {
+	for least := new(placement.Least); ; {
 		select {
 		case <-ticker.C:
 		case <-c.closed:
 			return
 		}
-		report := rpc.Report{Client: id, Coordinator: placement.Coordinator{Weight: c.savedBytes.Swap(0), RoundTrips: placement.RoundTrips{}}}
+		c.claimIfIdle()
+		report := rpc.Report{Client: c.number, Coordinator: placement.Coordinator{Weight: c.savedBytes.Swap(0), RoundTrips: placement.RoundTrips{}}}
 		if saves := c.reported.Read(time.Now()); saves.Served > 0 {
 			report.Late = saves.Wait - least.Note(time.Now(), saves.Wait)
 		}

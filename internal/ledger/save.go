@@ -23,6 +23,9 @@ const (
 	// leastPatience is how long a request is awaited, however little life its saves have left. Behind a long backlog every
 	// request is near its end. To give them up would open the window while they are still on the link, and nothing would be answered.
 	leastPatience = 2 * time.Second
+	// replyPatience is how long a request is awaited once it is on a connection that lasts. To send its saves again
+	// would only put them on a full link twice.
+	replyPatience = 10 * time.Second
 	// requestBytes is the size at which another request is started.
 	requestBytes = 16 << 10
 )
@@ -93,7 +96,7 @@ func (c *Client) Load() meter.Reading {
 	r.Backlog = c.outbox.backlog()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r.Spare, r.Total = c.total.Spare(), c.total.Rate()
+	r.Total = c.total.Rate()
 	return r
 }
 
@@ -216,20 +219,23 @@ func (c *Client) send() {
 		}
 	}
 	c.savedBytes.Add(uint64(len(request)))
-	for _, m := range c.meters() {
-		m.Leave(now, len(saves), now.Sub(came))
-	}
+	c.reported.Leave(now, len(saves), now.Sub(came))
+	c.admitted.Leave(now, firsts, now.Sub(came))
+	c.admitted.Drop(len(saves) - firsts) // Repeats say nothing of the capacity.
 	c.outbox.mu.Lock()
 	c.outbox.window.Answer(began, now, len(request), len(request)*firsts/len(saves))
 	c.startSender()
 	c.outbox.mu.Unlock()
 	// The wait for this coordinator's own disk comes only now, so that admission does not take it for the ledger's.
-	if err := c.keep(ctx, mark); err != nil {
+	keeping, cancel := context.WithTimeout(context.Background(), max(time.Until(until), leastPatience))
+	defer cancel()
+	if err := c.keep(keeping, mark); err != nil {
 		c.noteTried(saves, began)
 		results = slices.Repeat([]Result{{Err: err}}, len(saves))
 	}
 	c.noteKept(saves, results)
 	for i, s := range saves {
+		results[i].Sent = began
 		s.finish(results[i])
 	}
 }
@@ -276,6 +282,7 @@ func (s save) finish(r Result) {
 	if s.tried != nil && (errors.Is(r.Err, context.DeadlineExceeded) || errors.Is(r.Err, entry.ErrMarkNotKept)) {
 		r.Err = UnansweredError{r.Err, s.tried.FromMs, s.tried.ToMs}
 	}
+	r.Complete(p.Body)
 	if r.Saved.First || s.tried != nil && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {
 		r.Saved.First, r.Saved.ID, r.Saved.Tenant, r.Saved.Body = true, p.ID, p.Tenant, p.Body
 	}

@@ -14,8 +14,6 @@ type Reading struct {
 	Wait time.Duration
 	// Busy is the share of its capacity in use, or 0 if it cannot tell.
 	Busy float64
-	// Spare is how much more a second it has lately served than it serves now, counting what others send it.
-	Spare float64
 	// Total is how much it serves a second, counting what others send it, or 0 if it cannot tell.
 	Total float64
 	// Backlog is how long the oldest work that has not been sent to it has been held back.

@@ -22,26 +22,22 @@ func TestAReadingHasTheLeastWaitSinceWorkWasLastServed(t *testing.T) {
 	assert.Equal(t, meter.Reading{Span: 20 * ms}, m.Read(start.Add(80*ms)))
 }
 
-func TestSpareCapacityIsWhatWasLatelyServedAndIsNotNow(t *testing.T) {
+func TestATotalGivesTheLatestRate(t *testing.T) {
 	var total meter.Total
 	now, count := time.Now(), uint64(35_000_000)
 	play := func(span time.Duration, rate uint64) float64 {
 		for end := now.Add(span); now.Before(end); now, count = now.Add(50*time.Millisecond), count+rate/20 {
 			total.Note(now, count)
 		}
-		return total.Spare()
+		return total.Rate()
 	}
-	assert.Zero(t, play(5*time.Second, 10000), "neither the first count nor a steady rate")
-	assert.InDelta(t, 9000, play(500*time.Millisecond, 0), 200, "a pause")
-	assert.Greater(t, play(250*time.Millisecond, 30000), 4000.0, "its backlog")
-	assert.Less(t, play(3*time.Second, 12000), 200.0)
-
-	play(10*time.Second, 0)
+	assert.InDelta(t, 10000, play(5*time.Second, 10000), 1)
+	assert.Zero(t, play(10*time.Second, 0))
 	count += 10 * 10000 // The count was only out of reach.
-	assert.Less(t, play(5*time.Second, 10000), 1000.0)
+	assert.InEpsilon(t, 10000, play(200*time.Millisecond, 10000), 0.05)
 }
 
-func TestACountThatIsBehindIsNoSpareCapacity(t *testing.T) {
+func TestACountThatIsBehindIsNoBurstOfWork(t *testing.T) {
 	var total meter.Total
 	now := time.Now()
 	for i := range uint64(100) {
@@ -51,6 +47,6 @@ func TestACountThatIsBehindIsNoSpareCapacity(t *testing.T) {
 		}
 		now = now.Add(250 * time.Millisecond)
 		total.Note(now, count)
+		assert.Less(t, total.Rate(), 10100.0)
 	}
-	assert.Less(t, total.Spare(), 100.0)
 }

@@ -1,8 +1,7 @@
 // Package admit decides which asks a coordinator takes on. It touches no socket or clock.
 //
-// The coordinator's cores, the ledger and each verifier have a limiter, and all work alike. A limiter is open until it
-// suspects a queue. It then hands out a little less than the resource serves, divided fairly between tenants, for as
-// long as that shortens the wait. After that its budget rises until a queue forms again, or nothing is refused.
+// The ledger, the coordinator's cores and each verifier grant it a budget, or set no limit. A limiter divides each budget
+// fairly between tenants. A challenge also reserves its save, until it is submitted or has expired.
 package admit
 
 import (
@@ -13,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/protocol/beat"
 )
@@ -42,6 +42,12 @@ func (r Refusal) Refused() bool { return r.Cause != "" }
 // The lag is a mean of about lagChecks checks, in which none counts for more than longestLag.
 const lagChecks, longestLag = 200, 3 * time.Second
 
+// renewEvery is how soon a grant from the leader takes effect.
+const renewEvery = 25 * ms
+
+// mostPressure is that of a resource which is not limited.
+const mostPressure = 0.95
+
 // retrySpread is how many different waits are handed out, a second apart.
 const retrySpread = 5
 
@@ -50,16 +56,13 @@ func refuse(cause Cause, atLeast time.Duration) Refusal {
 	return Refusal{cause, atLeast.Truncate(time.Second) + time.Duration(1+rand.IntN(retrySpread))*time.Second}
 }
 
-// Verifier is a verifier's last word on its load. A *roster.Member is one.
-type Verifier interface {
-	Status() (status beat.Status, up bool)
-}
-
 // Config holds what a controller reads. None of it may block.
 type Config struct {
 	// Now is the time since any fixed moment.
 	Now           func() time.Duration
 	Cores, Ledger func() meter.Reading
+	// Leader may be nil. The coordinator then judges the ledger by itself.
+	Leader Leader
 	// RepeatRate is the most that Repeat allows one address in a second.
 	RepeatRate float64
 }
@@ -72,6 +75,7 @@ type Controller struct {
 	subjects  *subjects
 	repeats   repeats
 	out       outstanding
+	ledger    *queued
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
 	lag       time.Duration // from an ask to its submission
@@ -79,9 +83,12 @@ type Controller struct {
 
 // New returns a controller with every limiter open.
 func New(cfg Config) *Controller {
+	ledger := &queued{read: cfg.Ledger, leader: cfg.Leader, bank: credit.NewBank(credit.Ledger)}
+	cores := &queued{read: cfg.Cores, bank: credit.NewBank(credit.Cores)}
 	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
-		own: []*limiter{newLimiter(ledgerKind, cfg.Ledger), newLimiter(coresKind, cfg.Cores)}, out: outstanding{tabs: map[string]*tab{}},
+		own:    []*limiter{newLimiter(LedgerBusy, ledger, renewEvery), newLimiter(CoordinatorBusy, cores, renewEvery)},
+		ledger: ledger, out: outstanding{tabs: map[string]*tab{}},
 	}
 }
 
@@ -116,7 +123,7 @@ func (c *Controller) Admit(tenant, subject string, subjectRate float64) Refusal 
 }
 
 func (c *Controller) tooManyOut(now time.Duration, tenant string) Refusal {
-	if c.out.hasRoom(now, tenant, c.own[0]) {
+	if c.out.hasRoom(now, tenant, c.own[0].Grant, c.ledger.total) {
 		return Refusal{}
 	}
 	return refuse(TooManyOut, 0)
@@ -126,7 +133,9 @@ func (c *Controller) tooManyOut(now time.Duration, tenant string) Refusal {
 func (c *Controller) Submitted(tenant string, lag time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.out.submitted(c.now(), tenant, lag)
+	now := c.now()
+	c.out.submitted(now, tenant, lag)
+	c.own[0].update(now, c.lag)               // The leader must hear of these saves, even if nobody asks here.
 	if !c.own[0].held() && !c.own[1].held() { // Checks that a pause or a queue has held up would slow its draining.
 		c.lag += (min(max(lag, 0), longestLag) - c.lag) / lagChecks
 	}
@@ -166,8 +175,8 @@ func Place[V Verifier](c *Controller, tenant string, picked []V) (priority bool,
 	}
 	busiest := -1.0
 	for _, l := range limiters {
-		if l.served > busiest {
-			busiest, priority = l.served, l.modest(l.account(tenant))
+		if l.demand > busiest {
+			busiest, priority = l.demand, l.modest(l.account(tenant))
 		}
 	}
 	return priority, r
@@ -178,39 +187,18 @@ func (c *Controller) HasRoom(tenant string, verifier Verifier) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.verifiers[verifier]
-	return l == nil || l.budget == 0 || !c.refusalOf(c.now(), tenant, []*limiter{l}, false).Refused()
+	return l == nil || l.Budget == 0 || !c.refusalOf(c.now(), tenant, []*limiter{l}, false).Refused()
 }
 
 func (c *Controller) limiterOf(verifier Verifier) *limiter {
 	l := c.verifiers[verifier]
 	if l == nil {
-		l = newLimiter(verifierKind, readingsOf(verifier))
-		l.takenSince, c.verifiers[verifier] = c.now(), l
+		status, _ := verifier.Status()
+		l = newLimiter(VerifiersBusy, &stated{verifier: verifier, last: status}, beat.Interval)
+		l.grantedAt = c.now()
+		c.verifiers[verifier] = l
 	}
 	return l
-}
-
-// fullAt is the share of a verifier that can be used before its provers wait.
-const fullAt = 0.93
-
-// What a verifier has turned away over more than staleAfter says nothing of its load now.
-const staleAfter = time.Second
-
-// readingsOf reads a verifier's beats. It keeps its own queue short by turning provers away, so its wait is taken to be
-// the time that it lacked in one step.
-func readingsOf(verifier Verifier) func() meter.Reading {
-	last, _ := verifier.Status()
-	return func() (r meter.Reading) {
-		status, _ := verifier.Status()
-		if status.Run == last.Run && status.Exchanges > last.Exchanges && status.Clock-last.Clock < staleAfter {
-			served, refused := int(status.Exchanges-last.Exchanges), int(status.Refused-last.Refused)
-			excess := float64(refused)/float64(served+refused) + max(min(status.Busy, 1)-fullAt, 0)
-			wait := time.Duration(excess * float64(verifierKind.step))
-			r = meter.Reading{Span: status.Clock - last.Clock, Arrived: served + refused, Served: served, Wait: wait, Busy: status.Busy}
-		}
-		last = status
-		return r
-	}
 }
 
 // A Load is what a controller knows of one kind of resource.
@@ -231,9 +219,9 @@ func (c *Controller) Load(resource Cause) (most Load) {
 		if l.cause != resource {
 			continue
 		}
-		c.update(c.now(), l)
-		load := Load{l.wait, l.floor, l.budget, min(float64(l.queue())/float64(l.long), mostShare)}
-		if l.budget > 0 || l.stalled {
+		l.update(c.now(), c.lag)
+		load := Load{l.Wait, min(l.Floor, l.Wait), l.Budget, min(l.pressure(), mostPressure)}
+		if l.Budget > 0 || l.stalled {
 			load.Pressure = 1
 		}
 		if load.Pressure >= most.Pressure {
@@ -243,17 +231,9 @@ func (c *Controller) Load(resource Cause) (most Load) {
 	return most
 }
 
-func (c *Controller) update(now time.Duration, l *limiter) {
-	if l.cause == VerifiersBusy {
-		l.update(now, 0)
-	} else {
-		l.update(now, c.lag)
-	}
-}
-
 func (c *Controller) refusalOf(now time.Duration, tenant string, limiters []*limiter, overdraw bool) (r Refusal) {
 	for _, l := range limiters {
-		c.update(now, l)
+		l.update(now, c.lag)
 		if cause := l.refuses(now, l.account(tenant), overdraw); cause != "" && !r.Refused() {
 			r = refuse(cause, 0)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/protocol/beat"
 )
@@ -132,6 +133,16 @@ func stopped() (*Controller, *time.Duration) {
 	return New(Config{Now: func() time.Duration { return *now }, Cores: idle, Ledger: idle, RepeatRate: 100}), now
 }
 
+// fixed is a resource that always grants the same.
+type fixed credit.Grant
+
+func (f fixed) grant(time.Duration, use) (credit.Grant, bool) { return credit.Grant(f), false }
+
+func (l *limiter) fix(now time.Duration, budget float64) {
+	l.resource = fixed{Budget: budget}
+	l.divide(now, budget, 0)
+}
+
 func TestASubjectIsToldHowLongToWait(t *testing.T) {
 	c, now := stopped()
 	ask := func(subject string) Refusal { return c.Admit("northline", subject, 1.0/60) }
@@ -151,7 +162,7 @@ func TestAFloodOfBatchesIsRefusedUndecoded(t *testing.T) {
 	c, now := stopped()
 	admitted := 0
 	for ; *now < time.Second; *now += ms {
-		c.own[1].divide(*now, 4000)
+		c.own[1].fix(*now, 4000)
 		if c.Full("northline", 20).Refused() {
 			continue
 		}
@@ -166,7 +177,7 @@ func TestAFloodOfBatchesIsRefusedUndecoded(t *testing.T) {
 func TestAQueueIsNotTakenForSlowChecks(t *testing.T) {
 	c, _ := stopped()
 	c.Submitted("northline", time.Hour)
-	c.own[1].wait = time.Second
+	c.own[1].Wait = time.Second
 	c.Submitted("northline", time.Hour)
 	assert.Equal(t, longestLag/lagChecks, c.lag)
 }
@@ -182,19 +193,6 @@ func TestMemoryDoesNotGrowWithPastTenants(t *testing.T) {
 	}
 	require.Less(t, len(c.own[0].accounts), 30)
 	require.Less(t, len(c.verifiers[full[0]].accounts), 30)
-}
-
-func TestABudgetIsDividedMaxMinFairly(t *testing.T) {
-	level := func(demands ...float64) float64 {
-		s := shares{accounts: map[string]*account{}}
-		for i, demand := range demands {
-			s.account(strconv.Itoa(i)).demand = demand
-		}
-		return s.levelFor(1000)
-	}
-	assert.Equal(t, 450.0, level(5000, 100, 600))
-	assert.Equal(t, 900.0, level(100, 200), "the largest may grow into what is left")
-	assert.Equal(t, 1000.0, level())
 }
 
 func TestAddressesThatRepeatTooMuchAreHeldBackAlone(t *testing.T) {
@@ -252,7 +250,7 @@ func TestATenantUnderItsShareGetsWholeBatches(t *testing.T) {
 	admitted := func(budget float64, every time.Duration) (perSecond float64) {
 		c, now := stopped()
 		for ; *now < seconds*time.Second; *now += ms {
-			c.own[0].divide(*now, budget)
+			c.own[0].fix(*now, budget)
 			c.Admit("greedy", now.String(), 200)
 			if *now%every != time.Second%every || c.Full("small", api.MaxBatch).Refused() {
 				continue
@@ -275,7 +273,7 @@ func TestASmallTenantsBatchFitsOnAFullVerifier(t *testing.T) {
 	five, asked, refused := models(5, 500), 0, 0
 	for ; *now < 20*time.Second; *now += ms {
 		for _, m := range five {
-			c.limiterOf(m).divide(*now, m.capacity)
+			c.limiterOf(m).fix(*now, m.capacity)
 		}
 		if Place(c, "greedy", five); *now%(2*time.Second) != time.Second {
 			continue

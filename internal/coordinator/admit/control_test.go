@@ -61,15 +61,3 @@ func TestChecksAreServedAfterMinutesOfAsksThatWereNeverSubmitted(t *testing.T) {
 	r.play(2*time.Minute, false)
 	require.Greater(t, r.play(10*time.Second, true), 15000)
 }
-
-func TestOnlyAQueueThatIsNotGoingAwayIsAnOverload(t *testing.T) {
-	for fall, want := range map[time.Duration]bool{0: true, 15 * ms: false} {
-		l, overloaded := newLimiter(ledgerKind, nil), false
-		l.floor, l.wait = 0, 1500*ms
-		for i := range 2 * l.patience {
-			overloaded = l.overloaded(time.Duration(i)*l.step, l.step, meter.Reading{Served: 1}, 0) || overloaded
-			l.wait -= fall
-		}
-		require.Equal(t, want, overloaded, "the wait falls by %v at each reading", fall)
-	}
-}

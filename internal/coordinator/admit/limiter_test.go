@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"regioncheck/internal/base/meter"
 )
 
 // surge is the shape of scenarios/thin-ledger.json, ten seconds sooner.
@@ -85,22 +83,6 @@ func TestALinkThatNarrowsIsFollowed(t *testing.T) {
 	t.Log(large.verdicts[4:26], large.p99(4, 18), large.p99(18, 26))
 	assert.Greater(t, large.worstSecond(12, 26), 0.85*s.narrowed)
 	assert.Less(t, large.p99(18, 26), 300*ms)
-}
-
-func TestACoordinatorThatWasCutOffTakesItsLoadBackAtOnce(t *testing.T) {
-	l, now := newLimiter(ledgerKind, nil), time.Duration(0)
-	play := func(span time.Duration, r meter.Reading) {
-		r.Span = l.step
-		l.read = func() meter.Reading { return r }
-		for end := now + span; now < end; now += l.step {
-			l.taken += r.Arrived
-			l.update(now, 0)
-		}
-	}
-	play(3*time.Second, meter.Reading{Arrived: 100, Served: 100, Wait: 20 * ms})
-	play(5*time.Second, meter.Reading{Silent: time.Second})
-	play(l.step, meter.Reading{Arrived: 2, Served: 2, Wait: 50 * ms})
-	assert.Zero(t, l.budget)
 }
 
 func TestLoadThatMovesToOtherCoordinatorsIsNoRush(t *testing.T) {
@@ -245,4 +227,20 @@ func TestLongSpikesDoNotKeepTheBudgetOfAPause(t *testing.T) {
 	}
 	large, _ := s.beside(steady(0, 30, 900))
 	assert.Equal(t, 1.0, large.admittedShare(20, 30))
+}
+
+// This is scenarios' herd at a fifth of its size. The lead moves, and the cores stall, while the load is still rising.
+func TestAHerdThatFitsIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for _, others := range []float64{0, 8000} {
+		for at := 2100 * ms; at < 4*time.Second; at += 600 * ms {
+			herd := &flow{tenant: "herd", rate: [][2]float64{{0, 1000}, {2, 1000}, {4, 12000}, {5, 12000}}}
+			s := sim{
+				seconds: 5, link: 30000, cores: 10000, distance: 24 * ms, flows: []*flow{herd, {tenant: "others", rate: steady(0, 5, others)}},
+				pauses: []span{{at, 300 * ms}}, coreStalls: []span{{6*time.Second - at, 80 * ms}},
+			}
+			s.run()
+			assert.Equal(t, 1.0, herd.goodShare(0, 5), "beside %.0f a second, with a new leader at %v", others, at)
+		}
+	}
 }

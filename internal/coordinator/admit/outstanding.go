@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/credit"
 )
 
 const (
@@ -15,6 +16,9 @@ const (
 	// Two coordinators that have just started thus issue 50,000 before one is submitted.
 	leastOut = 25_000
 	outFor   = 5 * time.Second
+
+	// Past that it gets so many times what the ledger is known to save, and leastRush asks a second more.
+	rush, leastRush = 1.25, 150
 
 	// Each challenge that is submitted vouches for at most so many others of its second having been abandoned.
 	mostAbandoned = 2
@@ -116,14 +120,14 @@ func (o *outstanding) submitted(now time.Duration, tenant string, age time.Durat
 }
 
 // hasRoom reports whether the tenant may have another challenge.
-func (o *outstanding) hasRoom(now time.Duration, tenant string, ledger *limiter) bool {
-	o.total = ledger.total
+func (o *outstanding) hasRoom(now time.Duration, tenant string, ledger credit.Grant, total float64) bool {
+	o.total = total
 	o.advance(now)
 	t := o.tabs[tenant]
 	if t == nil {
 		return true
 	}
-	most := max(leastOut, ledger.proven*outFor.Seconds())
+	most := max(leastOut, ledger.Proven*outFor.Seconds())
 	if t.pace != nil { // Or each submission would make room for an ask, however long it then waits for its save.
 		most /= 2
 	}
@@ -144,12 +148,12 @@ func (o *outstanding) hasRoom(now time.Duration, tenant string, ledger *limiter)
 }
 
 // saves is how many of a tenant's checks the ledger can be trusted to save in a second.
-func (o *outstanding) saves(t *tab, ledger *limiter) float64 {
+func (o *outstanding) saves(t *tab, ledger credit.Grant) float64 {
 	switch {
-	case ledger.queueing(): // Those that are out will fill it by themselves.
+	case ledger.Queueing: // Those that are out will fill it by themselves.
 		return 0
 	case t.issued > (1+mostAbandoned)*t.submitted: // Few come back here. If the ledger's saves have risen, they may go to other coordinators.
-		return max(ledger.proven, o.total-slices.Min(o.totals[:]))
+		return max(ledger.Proven, o.total-slices.Min(o.totals[:]))
 	}
-	return ledger.proven
+	return ledger.Proven
 }

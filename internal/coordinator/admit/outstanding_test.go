@@ -43,7 +43,7 @@ func TestOnlyTheTenantWithTooManyChallengesOutIsHeldBack(t *testing.T) {
 
 func TestATenantWithManyChallengesOutGetsWhatTheLedgerHasSaved(t *testing.T) {
 	c, now := stopped()
-	c.own[0].proven = 4000
+	c.own[0].resource = fixed{Proven: 4000}
 	assert.Equal(t, 100_000, issue(c, now, "slow", 5000, 20))
 }
 
@@ -82,7 +82,7 @@ func TestOneBurstOfLapsedChallengesRaisesTheBoundOnlyByItsSize(t *testing.T) {
 
 func TestSavesThatTheLedgerWasMakingAlreadyAreNotTakenForATenants(t *testing.T) {
 	c, now := stopped()
-	c.own[0].read = func() meter.Reading { return meter.Reading{Total: 10000} }
+	c.ledger.read = func() meter.Reading { return meter.Reading{Total: 10000} }
 	issue(c, now, "other", 1, int(lifeSeconds)+1)
 	assert.Less(t, issue(c, now, "slow", 10000, 10), leastOut+10*leastRush)
 }

@@ -2,12 +2,12 @@ package admit
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/credit"
 )
 
 const (
@@ -34,6 +34,7 @@ type shares struct {
 	accounts map[string]*account
 	shallow  bool    // the resource turns a batch away, unless that has priority
 	level    float64 // asks a second for any one tenant, or 0 for no limit
+	assured  float64 // the same for a modest tenant, if it is more
 	demand   float64 // of all tenants
 	taken    int     // since its reader last cleared it
 }
@@ -51,9 +52,17 @@ func (s *shares) account(tenant string) *account {
 
 func (s *shares) burst() int { return max(int(s.level*burst.Seconds()), leastBurst) }
 
+// rateOf spares a modest tenant the cut that works off a queue. Its saves take their turns ahead of that queue.
+func (s *shares) rateOf(a *account) float64 {
+	if s.modest(a) {
+		return max(s.level, s.assured)
+	}
+	return s.level
+}
+
 // burstOf lets a tenant that is under its share ask in whole batches.
 func (s *shares) burstOf(a *account) int {
-	if a.demand < s.level && !s.shallow {
+	if a.demand < s.rateOf(a) && !s.shallow {
 		return max(s.burst(), api.MaxBatch)
 	}
 	return s.burst()
@@ -66,7 +75,7 @@ func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
 		return true
 	}
 	if a.bucket == nil {
-		a.bucket = rate.NewLimiter(rate.Limit(s.level), s.burstOf(a))
+		a.bucket = rate.NewLimiter(rate.Limit(s.rateOf(a)), s.burstOf(a))
 	}
 	tokens := a.bucket.TokensAt(instant(now))
 	if s.shallow && tokens >= float64(a.bucket.Burst()) && s.modest(a) {
@@ -101,35 +110,26 @@ func (s *shares) tally(now, elapsed time.Duration) {
 	s.demand = total
 }
 
-// divide gives every tenant the same rate, or none if the budget is 0.
-func (s *shares) divide(now time.Duration, budget float64) {
+// divide sets the tenants' rates, or lifts them if the budget is 0. Modest tenants share at least what is assured.
+func (s *shares) divide(now time.Duration, budget, assured float64) {
 	if budget == 0 && s.level == 0 {
 		return
 	}
-	s.level = s.levelFor(budget)
+	var all, modest []float64
+	for _, a := range s.accounts {
+		all = append(all, a.demand)
+		if s.modest(a) {
+			modest = append(modest, a.demand)
+		}
+	}
+	s.level = credit.Level(budget, all)
+	s.assured = credit.Level(assured, modest)
 	for _, a := range s.accounts {
 		if budget == 0 {
 			a.bucket = nil
 		} else if a.bucket != nil {
-			a.bucket.SetLimitAt(instant(now), rate.Limit(s.level))
+			a.bucket.SetLimitAt(instant(now), rate.Limit(s.rateOf(a)))
 			a.bucket.SetBurstAt(instant(now), s.burstOf(a))
 		}
 	}
-}
-
-// levelFor returns the rate at which those who ask for less get all of it, and the others share the rest equally.
-func (s *shares) levelFor(budget float64) (level float64) {
-	demands := make([]float64, 0, len(s.accounts))
-	for _, a := range s.accounts {
-		demands = append(demands, a.demand)
-	}
-	slices.Sort(demands)
-	level = budget
-	for i, demand := range demands {
-		if level = budget / float64(len(demands)-i); demand >= level {
-			break
-		}
-		budget -= demand
-	}
-	return level
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/ledger/window"
 	"regioncheck/internal/protocol/beat"
@@ -135,6 +136,34 @@ type site struct {
 	window            window.Window
 	unsent            []save
 	up, down          pipe
+
+	sim                  *sim
+	granted              credit.Grant
+	claimedAt, grantedAt time.Duration
+}
+
+// Claim crosses to the leader and back by the connection of the saves.
+func (c *site) Claim(claim credit.Claim) {
+	s := c.sim
+	c.claimedAt, claim = s.now, claim.After(c.granted)
+	s.cross(&c.up, s.distance/4+s.detourOf(c), false, func() {
+		if s.during(s.pauses) || s.ungranted {
+			return
+		}
+		grant := s.bank.Claim(s.now, uint64(slices.Index(s.sites, c)), claim)
+		s.cross(&c.down, s.distance/4, true, func() { c.granted, c.grantedAt = grant, s.now })
+	})
+}
+
+func (c *site) Grant() (credit.Grant, bool) {
+	return c.granted, c.grantedAt > 0 && c.sim.now-c.grantedAt < credit.Life
+}
+
+func (s *sim) detourOf(c *site) time.Duration {
+	if c == s.sites[0] && s.has(s.now) {
+		return s.detour
+	}
+	return 0
 }
 
 // A flow is one stream of asks, and its tallies for each second.
@@ -247,7 +276,10 @@ type sim struct {
 	// abandoned is the share of challenges that are never submitted.
 	abandoned float64
 	// If apart is set, all asks go to the first coordinator, and all submissions to the last.
-	apart     bool
+	apart bool
+	// ungranted is a ledger at cluster version 1, whose leader answers no claim.
+	ungranted bool
+	bank      *credit.Bank
 	out, back pipe // between the leader and its followers
 
 	now       time.Duration
@@ -281,17 +313,19 @@ func (s *sim) any() *site {
 
 func (s *sim) run() {
 	s.rng, s.later, s.distance = rand.New(rand.NewPCG(s.seed, *otherSeed)), map[time.Duration][]func(){}, max(s.distance, 4*ms)
+	s.bank = credit.NewBank(credit.Ledger)
 	if s.coordinators == 0 {
 		s.coordinators = 3
 	}
 	for range s.coordinators {
-		c := new(site)
+		c := &site{sim: s}
 		c.Controller = New(Config{
-			Now:   func() time.Duration { return s.now },
-			Cores: func() meter.Reading { return c.cores.Read(s.clock()) },
+			Leader: c,
+			Now:    func() time.Duration { return s.now },
+			Cores:  func() meter.Reading { return c.cores.Read(s.clock()) },
 			Ledger: func() meter.Reading {
 				r := c.ledger.Read(s.clock())
-				if r.Spare, r.Total = s.total.Spare(), s.total.Rate(); len(c.unsent) > 0 {
+				if r.Total = s.total.Rate(); len(c.unsent) > 0 {
 					r.Backlog = s.now - c.unsent[0].came
 				}
 				return r
@@ -345,6 +379,9 @@ func (s *sim) work() {
 	s.total.Note(s.clock(), s.saved)
 	paused := s.during(s.pauses)
 	for _, c := range s.sites {
+		if s.now-c.claimedAt >= 400*ms {
+			c.Claim(credit.Claim{}) // as an idle client does
+		}
 		if !s.during(s.coreStalls) {
 			c.submissions.serve(c.asks.serve(s.inATick(s.cores)))
 		}
@@ -357,6 +394,9 @@ func (s *sim) work() {
 			lost()
 		}
 		s.wire.jobs, s.sent = nil, nil
+		if slices.ContainsFunc(s.pauses, func(p span) bool { return p.has(s.now) && s.now == p.from+lease }) {
+			s.bank = credit.NewBank(credit.Ledger) // of the next leader
+		}
 		s.queued, s.pausedAt = s.queued[:0], s.now
 		return
 	}
@@ -454,17 +494,15 @@ func (s *sim) submit(k *check) {
 
 // send takes a save to the leader, over the ledger's link to a follower, and back.
 func (s *sim) send(c *site, k save) {
-	cost, sent, hop, detour := 1.0, s.clock(), s.distance/4, time.Duration(0)
+	cost, sent, hop, detour := 1.0, s.clock(), s.distance/4, s.detourOf(c)
 	if k.saved {
 		cost = 0.2 // It reaches the leader, and goes no further.
-	}
-	if c == s.sites[0] && s.has(s.now) {
-		detour = s.detour
 	}
 	c.window.Take(saveBytes)
 	answer := func() {
 		c.window.Answer(sent, s.clock(), saveBytes, int(cost)*saveBytes)
-		c.ledger.Leave(s.clock(), 1, s.now-k.came)
+		c.ledger.Leave(s.clock(), int(cost), s.now-k.came)
+		c.ledger.Drop(1 - int(cost))
 		if second := s.now / time.Second; !k.saved && k.measured {
 			k.good[k.asked/time.Second]++
 			k.verdicts[second]++

@@ -67,6 +67,10 @@ type Saved struct {
 type Result struct {
 	Saved Saved
 	Err   error
+	// Head and Tail count the bytes that a reply has left off an earlier verdict's body, since they are the proposal's own.
+	Head, Tail int
+	// Sent is when the client sent the request that this answers. The result shows every erasure that had ended by then.
+	Sent time.Time
 }
 
 // Head is the end of a tenant's chain. Seq is 0 if it has no verdict.

@@ -26,6 +26,8 @@ import (
 // first error or the end. Whichever goroutine has an event for the node takes a turn at it,
 // which saves waking another. A turn never waits for the disk's writes: a writer and an applier do those.
 type engine struct {
+	credits credits
+
 	*Replica
 	ctx   context.Context
 	fail  context.CancelCauseFunc

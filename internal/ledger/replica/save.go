@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
@@ -14,6 +16,9 @@ import (
 
 const maxSaveBytes = 1 << 20
 
+// Callers that wait behind a backlog submit again at other coordinators. Whole replies to those would take the link from the backlog.
+var shortRepeats = version.Since(version.V2, "short replies to repeated saves")
+
 // A saveRequest is one request of KindSave, on its way to its reply.
 type saveRequest struct {
 	results []entry.Result
@@ -22,6 +27,8 @@ type saveRequest struct {
 	payload   []byte
 	epoch     uint64
 	came      time.Time
+	// repeats has the bodies of the proposals whose challenges already had verdicts, by their places.
+	repeats map[int][]byte
 	// reply is called once, perhaps in the node's turn, so it must not wait.
 	reply func([]byte, error)
 }
@@ -89,6 +96,7 @@ func (e *engine) sortSaves(s *saveRequest, request []byte) (otherEpochs bool, er
 		case err != nil:
 			return false, e.failed(err)
 		case taken:
+			s.noteRepeat(p.Body)
 		case p.Epoch != applied.Epoch || p.Epoch == 0:
 			result.Err, otherEpochs = entry.ErrExpired, true
 		case applied.Expired(&p):
@@ -99,6 +107,14 @@ func (e *engine) sortSaves(s *saveRequest, request []byte) (otherEpochs bool, er
 		s.results, rest = append(s.results, result), next
 	}
 	return otherEpochs, nil
+}
+
+// noteRepeat keeps the body that was proposed for the next result.
+func (s *saveRequest) noteRepeat(body []byte) {
+	if s.repeats == nil {
+		s.repeats = map[int][]byte{}
+	}
+	s.repeats[len(s.results)] = bytes.Clone(body) // The payload is written over the request.
 }
 
 func (e *engine) proposeSaves(s *saveRequest) {
@@ -119,6 +135,9 @@ func (e *engine) finishSave(s *saveRequest) {
 		for i := range s.results {
 			if r := &s.results[i]; repeated(*r) {
 				r.Saved, r.Err = e.earlier(r.Saved.ID)
+				if shortRepeats.On(e.cfg.Identity.Version.Active()) {
+					r.Shorten(s.repeats[i])
+				}
 			}
 		}
 		e.metrics.count(s.results)

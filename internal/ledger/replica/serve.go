@@ -37,6 +37,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindScan:         (*engine).scan,
 		rpc.KindAttend:       (*engine).attend,
 		rpc.KindReport:       (*engine).report,
+		rpc.KindClaim:        (*engine).claim,
 		rpc.KindAddMember:    (*engine).addMember,
 		rpc.KindRemoveMember: (*engine).removeMember,
 		rpc.KindMarks:        (*engine).hearMarks,

@@ -83,6 +83,7 @@ const (
 	KindCheckIn      Kind = 80
 	KindPromise      Kind = 81
 	KindAwaitArchive Kind = 115
+	KindClaim        Kind = 110
 )
 
 // Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.

@@ -98,10 +98,11 @@ const (
 	resultFirst = iota
 	resultEarlier
 	resultError
+	resultShortened
 	resultKinds
 )
 
-// EncodeResults returns the reply to KindSave. It leaves out what the proposer of a first verdict knows.
+// EncodeResults returns the reply to KindSave. It leaves out what the proposer knows.
 func EncodeResults(results []entry.Result) []byte {
 	return codec.AppendList(make([]byte, 0, 48*len(results)), results, func(b []byte, r entry.Result) []byte {
 		switch {
@@ -109,6 +110,8 @@ func EncodeResults(results []entry.Result) []byte {
 			return codec.AppendBytes(append(b, resultError), AppendError(nil, r.Err))
 		case r.Saved.First:
 			return appendPlacing(append(b, resultFirst), &r.Saved)
+		case r.Head+r.Tail > 0:
+			return appendSaved(codec.AppendUvarints(append(b, resultShortened), uint64(r.Head), uint64(r.Tail)), r.Saved)
 		}
 		return appendSaved(append(b, resultEarlier), r.Saved)
 	})
@@ -124,6 +127,10 @@ func DecodeResults(payload []byte, count int) ([]entry.Result, error) {
 		case resultFirst:
 			result.Saved.First = true
 			readPlacing(&r, &result.Saved)
+		case resultShortened:
+			head, tail := r.Uvarint(), r.Uvarint()
+			r.Require(max(head, tail) > 0 && max(head, tail) < maxPayload)
+			*result = entry.Result{Head: int(head), Tail: int(tail), Saved: readSaved(&r)}
 		case resultEarlier:
 			result.Saved = readSaved(&r)
 		case resultError:

@@ -25,6 +25,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(EncodeQuery(entry.Query{Tenant: "north", Limit: -1}))
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))
 	f.Add(EncodeResults([]entry.Result{{Saved: saved}, {Saved: entry.Saved{First: true}}, {Err: entry.ErrExpired}}))
+	f.Add(EncodeResults([]entry.Result{{Saved: saved, Head: 300}, {Saved: saved, Tail: 1}, {Saved: saved}}))
 	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.appendHeader(nil, version.V1))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, DecodeAnnouncement, Announcement.Encode)

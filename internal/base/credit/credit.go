@@ -1,0 +1,117 @@
+// Package credit lets a resource state what it can take. Its users send claims, which say what they are asked and how
+// long their work waits. Its Bank sees them all, and grants each a share. It touches no socket or clock.
+//
+// The ledger's leader keeps a bank for all coordinators. Each coordinator keeps one for its cores, and one for its own
+// way to the ledger. journal/credits.md has the designs that came before.
+package credit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"regioncheck/internal/base/codec"
+)
+
+// A Claim is one user's word on its load. Rates are a second.
+type Claim struct {
+	// Demand is the rate of asks, and Admitted that of the admitted ones whose work is due.
+	Demand, Admitted float64
+	// Arrived and Served are rates of work. MeanArrived is taken over the same longer time as Admitted.
+	Arrived, MeanArrived, Served float64
+	// Wait is how long its work takes, and Backlog how long the oldest has been held back, which is a queue for certain.
+	Wait, Backlog time.Duration
+	// Lag is how long an admitted ask takes to become work.
+	Lag time.Duration
+	// The rest is from its last grant. A new leader starts from it.
+	capacity float64
+	floor    time.Duration
+	limited  bool
+}
+
+// After returns the claim of a user whose last grant was the given one.
+func (c Claim) After(last Grant) Claim {
+	c.capacity = last.Capacity
+	c.floor = last.Floor
+	c.limited = last.Budget > 0
+	return c
+}
+
+// A Grant answers a claim. The zero value sets no limit.
+type Grant struct {
+	// Budget is how many asks a second the user may admit, or 0 for any number.
+	Budget float64
+	// Assured is what modest tenants share, in asks a second, while the budget is cut to work off the others' queue.
+	Assured float64
+	// Capacity is the work a second that the whole resource is known to serve, and Proven the user's part of that.
+	Capacity, Proven float64
+	// Wait is that of all users, and Floor the part of it that is taken for delay.
+	Wait, Floor time.Duration
+	// Queueing says that the wait has lately risen, or is being worked off.
+	Queueing bool
+}
+
+// Level divides a budget max-min fairly. Those who ask for less than the level get all of it, and the others get the level.
+// If all demands fit, the largest may grow into what is left. It sorts the demands.
+func Level(budget float64, demands []float64) float64 {
+	slices.Sort(demands)
+	level := budget
+	for i, demand := range demands {
+		level = budget / float64(len(demands)-i)
+		if demand >= level {
+			break
+		}
+		budget -= demand
+	}
+	return level
+}
+
+// Smooth moves a mean of about the last period towards a value that has held for span.
+func Smooth(mean *float64, value float64, span, period time.Duration) {
+	*mean += (value - *mean) * span.Seconds() / (span + period).Seconds()
+}
+
+// On the wire a rate is in thousandths, rounded up so that a small budget stays one, and a time is in nanoseconds.
+const perUnit = 1000
+
+// mostRate is more than any load, and longestTime than any wait. They keep a bank's sums finite.
+const mostRate, longestTime = 1e9, time.Hour
+
+func (c *Claim) fields() ([]*float64, []*time.Duration, *bool) {
+	return []*float64{&c.Demand, &c.Admitted, &c.Arrived, &c.MeanArrived, &c.Served, &c.capacity}, []*time.Duration{&c.Wait, &c.Backlog, &c.Lag, &c.floor}, &c.limited
+}
+
+func (g *Grant) fields() ([]*float64, []*time.Duration, *bool) {
+	return []*float64{&g.Budget, &g.Assured, &g.Capacity, &g.Proven}, []*time.Duration{&g.Wait, &g.Floor}, &g.Queueing
+}
+
+// A Message is a *Claim or a *Grant.
+type Message interface {
+	fields() ([]*float64, []*time.Duration, *bool)
+}
+
+// Append encodes a message.
+func Append(b []byte, m Message) []byte {
+	rates, times, flag := m.fields()
+	for _, rate := range rates {
+		b = codec.AppendUvarints(b, uint64(math.Ceil(min(max(*rate, 0), mostRate)*perUnit)))
+	}
+	for _, t := range times {
+		b = codec.AppendUvarints(b, uint64(min(max(*t, 0), longestTime)))
+	}
+	return codec.AppendBool(b, *flag)
+}
+
+// Read decodes what Append wrote.
+func Read(r *codec.Reader, into Message) {
+	rates, times, flag := into.fields()
+	for _, rate := range rates {
+		*rate = float64(r.Uvarint()) / perUnit
+		r.Require(*rate <= mostRate)
+	}
+	for _, t := range times {
+		*t = time.Duration(r.Uvarint())
+		r.Require(*t >= 0 && *t <= longestTime)
+	}
+	*flag = r.Bool()
+}

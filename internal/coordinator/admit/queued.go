@@ -1,0 +1,91 @@
+package admit
+
+import (
+	"time"
+
+	"regioncheck/internal/base/credit"
+	"regioncheck/internal/base/meter"
+)
+
+// The first answer after a pause takes a few round trips more, on a new connection.
+const reconnectTrips, longestReconnect = 4, 250 * time.Millisecond
+
+// afterStall is how long the leader may take to hear of the present from most coordinators.
+const afterStall = 400 * ms
+
+// A Leader grants credits to all coordinators. A *ledger.Client is one. Neither method may block.
+type Leader interface {
+	Claim(credit.Claim)
+	// Grant returns the answer to a recent claim, if there is one.
+	Grant() (credit.Grant, bool)
+}
+
+// A queued resource is one that work waits for: the cores or the ledger. Its readings become claims.
+//
+// The leader's grant counts if there is one, since only the leader sees every coordinator. This coordinator's own bank
+// decides otherwise. If stricter, it also decides just after a stall, and while its own route makes its work wait far longer than the others'.
+type queued struct {
+	read   func() meter.Reading
+	leader Leader // may be nil
+	bank   *credit.Bank
+
+	claim             credit.Claim
+	claimedAt         time.Duration
+	own               credit.Grant
+	silent, waryUntil time.Duration
+	due               float64 // admitted asks a second whose work would be arriving now
+	total             float64 // work a second that it serves, whoever sends it
+}
+
+func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
+	credit.Smooth(&q.due, float64(u.taken)/u.span.Seconds(), u.span, u.lag)
+	if now-q.claimedAt >= q.bank.Step {
+		q.measure(now, u)
+		q.claimedAt = now
+		q.own = q.bank.Claim(now, 0, q.claim.After(q.own))
+		if q.leader != nil {
+			q.leader.Claim(q.claim)
+		}
+	}
+	stalled := q.silent > credit.LongestPause+min(reconnectTrips*min(q.own.Floor, q.own.Wait), longestReconnect)
+	if stalled {
+		q.waryUntil = now + afterStall
+	}
+	return q.choose(now), stalled
+}
+
+func (q *queued) choose(now time.Duration) credit.Grant {
+	if q.leader == nil {
+		return q.own
+	}
+	granted, fresh := q.leader.Grant()
+	stricter := q.own.Budget > 0 && (granted.Budget == 0 || q.own.Budget < granted.Budget)
+	if !fresh || stricter && (now < q.waryUntil || q.claim.Wait > granted.Wait+q.bank.Long) {
+		return q.own
+	}
+	return granted
+}
+
+// measure brings the claim up to date.
+func (q *queued) measure(now time.Duration, u use) {
+	r, c := q.read(), &q.claim
+	q.silent = r.Silent
+	q.total = r.Total
+	switch {
+	case r.Served > 0 && r.Span > 0:
+		arrived, long := float64(r.Arrived)/r.Span.Seconds(), 700*ms+2*u.lag
+		c.Wait = max(r.Wait, 1)
+		credit.Smooth(&c.Admitted, q.due, r.Span, long)
+		credit.Smooth(&c.MeanArrived, arrived, r.Span, long)
+		credit.Smooth(&c.Arrived, arrived, r.Span, 100*ms)
+		credit.Smooth(&c.Served, float64(r.Served)/r.Span.Seconds(), r.Span, 200*ms)
+	case r.Silent > c.Wait+q.bank.Long/2 && r.Arrived > leastRush: // On a thin link a flood would pile up before the next answer.
+		c.Wait = r.Silent
+	case r.Silent == 0 && max(r.Span, now-q.claimedAt) > credit.Life: // It is idle.
+		*c = credit.Claim{}
+		q.own.Budget = 0
+	}
+	c.Demand = u.demand
+	c.Backlog = r.Backlog
+	c.Lag = u.lag
+}

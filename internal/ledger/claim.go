@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"sync"
+	"time"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/credit"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/rpc"
+)
+
+var leadersCredits = version.Since(version.V2, "admission by credits from the ledger's leader")
+
+// claims are a client's. Several may be on their way, and the answer to the latest counts.
+type claims struct {
+	mu    sync.Mutex
+	grant credit.Grant
+	// The last claim was sent at sentAt, and the one that grant answers at grantFor.
+	sentAt, grantFor time.Time
+	grantedAt        time.Time
+}
+
+// Claim tells the leader of this coordinator's load, without waiting for the answer.
+func (c *Client) Claim(claim credit.Claim) {
+	if !leadersCredits.On(c.Version()) {
+		return
+	}
+	all, sent := &c.claims, time.Now()
+	all.mu.Lock()
+	all.sentAt = sent
+	claim = claim.After(all.grant)
+	all.mu.Unlock()
+	go func() {
+		reply, err := c.tryOnce(rpc.KindClaim, credit.Append(codec.AppendUvarints(nil, c.number), &claim))
+		var grant credit.Grant
+		r := codec.NewReader(reply)
+		credit.Read(&r, &grant)
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if err == nil && r.Close() == nil && !sent.Before(all.grantFor) { // If not, the next will do.
+			all.grant = grant
+			all.grantFor = sent
+			all.grantedAt = time.Now()
+		}
+	}()
+}
+
+// Grant returns the leader's answer to a recent claim, if there is one.
+func (c *Client) Grant() (credit.Grant, bool) {
+	c.claims.mu.Lock()
+	defer c.claims.mu.Unlock()
+	return c.claims.grant, time.Since(c.claims.grantedAt) < credit.Life
+}
+
+// claimIfIdle keeps a grant at hand for a coordinator that has no load. One that starts in a rush is then limited from its first ask.
+func (c *Client) claimIfIdle() {
+	c.claims.mu.Lock()
+	idle := time.Since(c.claims.sentAt) >= reportEvery*3/2
+	c.claims.mu.Unlock()
+	if idle {
+		c.Claim(credit.Claim{})
+	}
+}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"sync"
+	"time"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/credit"
+	"regioncheck/internal/ledger/entry"
+)
+
+// credits are what a leader grants to coordinators. They are in no log: a new leader learns all that it needs from their claims.
+type credits struct {
+	mu    sync.Mutex
+	bank  *credit.Bank
+	began time.Time
+}
+
+func (e *engine) claim(_ *call, request []byte) ([]byte, error) {
+	var claim credit.Claim
+	r := codec.NewReader(request)
+	client := r.Uvarint()
+	credit.Read(&r, &claim)
+	if r.Close() != nil {
+		return nil, entry.ErrInvalid
+	}
+	c := &e.credits
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bank == nil {
+		c.bank = credit.NewBank(credit.Ledger)
+		c.began = time.Now()
+	}
+	grant := c.bank.Claim(time.Since(c.began), client, claim)
+	return credit.Append(nil, &grant), nil
+}
