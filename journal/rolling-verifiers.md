@@ -18,6 +18,17 @@ On the planned fleet of 400 and the lab's 30 regions, planning took 29 s on thre
 
 A wave has at most a fifth of the fleet, and of the verifiers that any region uses. That is a guess at the room that a peak leaves, and was not measured.
 
+## With 400 real processes
+
+`BenchmarkRollingThePlannedFleet` runs the command under 50 checks a second, on a map that is slowed tenfold.
+
+| Machine | Result |
+|---|---|
+| Three shared cores | The coordinator, starved, did not weigh the fourth wave within 15 s, and the roll stopped with nothing drained. That weighing takes 1.2 s of CPU. 1,353 of 12,044 checks were missed. |
+| 32 cores, shared with eight builds | **399 restarted in 539 s.** 879 of 26,659 checks had no verdict within a second. 126 of those were refusals, nearly all within 11 s, for a ledger that was not saving. The cause of the rest was not recorded. 96% of the provable were confirmed. |
+
+So the time is met. That no check is missed is not shown: it needs a quiet machine.
+
 ## Wrong guesses
 
 - That a planned fleet can spare any one verifier. Nineteen cost some region over a tenth of its area. The first design left them all behind a flag, so no roll would have finished an upgrade.
