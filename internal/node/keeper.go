@@ -61,6 +61,7 @@ type keeper struct {
 	failure      error
 	failingSince time.Time
 	start        enrol.Start
+	timeouts     int // of check-ins, in a row
 
 	// unsaved is set on a verifier. It is called once for each check-in, and says why its marks are not being saved.
 	unsaved func() error
@@ -203,9 +204,15 @@ func (k *keeper) ask(ctx context.Context, at registrar, certificateKey []byte) (
 	for _, authority := range k.id.Trusted() {
 		in.Trusts = append(in.Trusts, keyring.AuthorityID(authority))
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkInTimeout)
+	// To give up costs the coordinator another handshake. So once two calls in a row have run out of time, each waits longer.
+	ctx, cancel := context.WithTimeout(ctx, checkInTimeout*time.Duration(min(max(k.timeouts, 1), 5)))
 	defer cancel()
-	return at(ctx, in)
+	news, err := at(ctx, in)
+	k.timeouts++
+	if ctx.Err() == nil {
+		k.timeouts = 0
+	}
+	return news, err
 }
 
 func (k *keeper) failing() string {

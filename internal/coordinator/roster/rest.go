@@ -64,6 +64,10 @@ func (m *Member) Unused() bool {
 	return m.view.Load().Resting && m.roster.now() > time.Duration(m.usedUntil.Load())
 }
 
+// atRest reports whether the verifier is up and in the middle of a rest. No beat of its has then been missed, so a grace
+// period need not ask for it.
+func (v *view) atRest(now time.Duration) bool { return v.up() && v.Resting && v.overdue(now) <= 0 }
+
 // callSentinels is for when the fleet's lag is wanted. The caller holds r.mu.
 func (r *Roster) callSentinels(now time.Duration) {
 	r.sentinelsCalled = now

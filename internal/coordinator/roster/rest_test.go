@@ -84,3 +84,13 @@ func TestNothingRestsBeforeTheUpgradeIsFinished(t *testing.T) {
 		require.True(t, ok && !pass.Test)
 	}
 }
+
+func TestAShortStallCallsNoVerifierThatIsAtRest(t *testing.T) {
+	r, rest := newRestingRig(t)
+	r.clock += 3 * beat.Interval
+	r.watch()
+	require.False(t, r.Ready())
+	r.run(beat.Interval)
+	require.True(t, r.Ready())
+	require.False(t, slices.ContainsFunc(rest, (*fake).readCalls))
+}

@@ -250,7 +250,7 @@ func (r *Roster) beginGracePeriod(now time.Duration) {
 	r.callSentinels(now)
 	for _, m := range r.members {
 		// One that owes an answer is called when that comes. More calls would only slow a coordinator that is behind.
-		if !m.sentinel && m.lag.owedSince == 0 {
+		if !m.sentinel && m.lag.owedSince == 0 && !m.view.Load().atRest(now) {
 			m.call(now)
 		}
 	}
@@ -276,7 +276,7 @@ func (r *Roster) gracePeriodOver(now time.Duration) bool {
 		if v.present {
 			present++
 		}
-		if awaited := v.present || m.expected && !r.wasReady; awaited && m.aliveAt < r.graceBegan {
+		if awaited := v.present || m.expected && !r.wasReady; awaited && m.aliveAt < r.graceBegan && !v.atRest(now) {
 			missing++
 		}
 	}

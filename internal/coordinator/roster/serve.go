@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -77,6 +78,7 @@ func (r *Roster) Serve(l net.Listener) error {
 		switch {
 		case err == nil:
 			running.Go(func() { r.serveConn(ctx, conn) })
+			runtime.Gosched() // Open streams come before further handshakes.
 		case errors.Is(err, net.ErrClosed):
 			r.mu.Lock()
 			r.beginGracePeriod(r.now()) // the streams are about to close through no fault of theirs
@@ -224,7 +226,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	case s.round == 0 || called == s.round && (!v.present || r.call != nil && called < r.graceBegan):
 		m.lag.call(now)
 		r.callOn(s, now)
-	case b.Clock >= s.callDue && now >= m.trips.due:
+	case b.Clock >= s.callDue && m.trips.wanted(now, b.Resting):
 		r.callOn(s, now)
 	case b.Clock >= s.callDue:
 		r.callOn(s, s.round)

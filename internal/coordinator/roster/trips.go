@@ -31,5 +31,13 @@ func (t *trips) add(trip, now time.Duration) {
 	}
 }
 
+// wanted reports whether another is due.
+func (t *trips) wanted(now time.Duration, resting bool) bool {
+	if resting && max(t.latest[0], time.Duration(t.usual.Load())) <= slowTrip && t.count == len(t.latest) {
+		return now >= t.due+4*quickEvery
+	}
+	return now >= t.due
+}
+
 // Lag is how long the verifier usually takes to answer a call, or 0 if it has answered none.
 func (m *Member) Lag() time.Duration { return time.Duration(m.trips.usual.Load()) }

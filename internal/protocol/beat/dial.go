@@ -35,6 +35,7 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 	attempts, patience := make(chan attempt), callTimeout
 	for failures := 0; ; failures++ {
 		conn, err := s.connect(ctx, addr, attempts)
+		timedOut := false // again and again
 		if err == nil {
 			err = shakeHands(ctx, conn)
 		}
@@ -48,6 +49,7 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 				return s.Notes.stalled(addr, passed)
 			})
 			patience = nextPatience(patience, time.Since(began), time.Since(called))
+			timedOut = patience > 2*callTimeout
 		}
 		s.known.HearOf(err)
 		if ctx.Err() != nil {
@@ -63,6 +65,9 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 		if failures >= hastyDials && errors.Is(err, syscall.ECONNREFUSED) {
 			pause = latePause
 		}
+		if timedOut {
+			pause += patience - callTimeout
+		}
 		if sleep.For(ctx, pause/2+rand.N(pause/2)) != nil {
 			return
 		}
@@ -73,7 +78,7 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 // coordinator that is short of cores, which new handshakes would only make slower.
 func nextPatience(last, lasted, uncalled time.Duration) time.Duration {
 	if uncalled >= last && lasted < 10*last {
-		return min(2*last, 4*callTimeout)
+		return min(2*last, 16*callTimeout)
 	}
 	return callTimeout
 }

@@ -90,7 +90,7 @@ func (s *sender) pace(ctx context.Context) {
 	}
 }
 
-// rouse ends any rest, for a stream whose coordinator has not allowed it.
+// rouse ends any rest, for a stream that is new, or whose coordinator no longer allows it.
 func (s *sender) rouse() {
 	select {
 	case s.roused <- struct{}{}:

@@ -74,7 +74,7 @@ type sender struct {
 	dial    dialer
 	known   *version.Known
 	running sync.WaitGroup
-	outlets sync.Map // the set of open *outlet
+	outlets sync.Map // the set of open *outlet that have brought a call
 	roused  chan struct{}
 
 	mu    sync.Mutex
@@ -130,9 +130,7 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}
-	s.outlets.Store(out, nil)
 	defer s.outlets.Delete(out)
-	s.rouse()
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(2 + maxOrders)
@@ -166,7 +164,10 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 
 // answer obeys a call, and sends the relays after any beat.
 func (s *sender) answer(out *outlet, call Call, relays []Message) (err error) {
-	if out.mayRest.Swap(call.MayRest) && !call.MayRest {
+	couldRest := out.mayRest.Swap(call.MayRest)
+	// Regular beats begin with the first call, so a coordinator that is behind with its new streams is sent no more.
+	_, wasCalled := s.outlets.LoadOrStore(out, nil)
+	if !wasCalled || couldRest && !call.MayRest {
 		s.rouse()
 	}
 	if out.round.Swap(call.Round) != call.Round {

@@ -283,3 +283,24 @@ func TestAVerifierRestsOnlyWhileEveryCoordinatorAllowsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestACoordinatorThatIsTooBusyToCallIsSentLessAndLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var streams, beats atomic.Int64
+		cfg := Config{Coordinators: []string{"a"}, Log: slog.New(slog.DiscardHandler), Status: func() Status { return Status{} }}
+		go send(t.Context(), cfg, func(context.Context, string) (net.Conn, error) {
+			streams.Add(1)
+			ours, theirs := net.Pipe()
+			go func() {
+				for _, err := Read(ours); err == nil; _, err = Read(ours) {
+					beats.Add(1)
+				}
+			}()
+			return theirs, nil
+		})
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.EqualValues(t, 5, streams.Load())
+		require.EqualValues(t, 5, beats.Load())
+	})
+}
