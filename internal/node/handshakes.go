@@ -30,11 +30,14 @@ func inTurns(listener net.Listener, secure *tls.Config, atOnce int) (net.Listene
 	secure.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		conn := hello.Conn.(*turnConn)
 		owner := maphash.String(seed, web.Source(conn.RemoteAddr().String())) % handshakeOwners
-		turns := turns
+		turns, waiting := turns, conn.open
 		if identity.CallsAsNode(hello) {
-			turns = nodesTurns
+			// One that waited longer would time out halfway, and a long queue would then complete none.
+			limited, cancel := context.WithTimeout(conn.open, headerTimeout/2)
+			defer cancel()
+			turns, waiting = nodesTurns, limited
 		}
-		end, err := turns.Take(conn.open, strconv.FormatUint(owner, 10))
+		end, err := turns.Take(waiting, strconv.FormatUint(owner, 10))
 		if err != nil {
 			return nil, err
 		}

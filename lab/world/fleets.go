@@ -20,7 +20,7 @@ const PositionErrorKm = 1
 // Verifier is a member of a fleet.
 type Verifier = places.Verifier
 
-var fleets = map[string]func() []Verifier{"first": builtIn("verifiers.csv"), "planned": builtIn("planned.csv")}
+var fleets = map[string]func() []Verifier{"first": builtIn("verifiers.csv"), "planned": builtIn("planned.csv"), "thousand": builtIn("thousand.csv")}
 
 func builtIn(file string) func() []Verifier {
 	return sync.OnceValue(func() []Verifier { return must(readFleet(File(file))) })
@@ -43,7 +43,7 @@ func Verifiers() []Verifier { return fleets["first"]() }
 // MatchVerifiers is Fleet for the first fleet.
 func MatchVerifiers(patterns ...string) ([]Verifier, error) { return Fleet("first", patterns...) }
 
-// Fleet returns the fleet "first" (also for no name) or "planned", or else the one in the file of that name. With ids or
+// Fleet returns the fleet "first" (also for no name), "planned" or "thousand", or else the one in the file of that name. With ids or
 // patterns such as "cmh-*", it keeps those that match any, in the fleet's order. A pattern that matches nothing is an error.
 func Fleet(name string, patterns ...string) ([]Verifier, error) {
 	all, err := wholeFleet(cmp.Or(name, "first"))
@@ -63,7 +63,7 @@ func wholeFleet(name string) ([]Verifier, error) {
 	}
 	file, err := os.ReadFile(name)
 	if err != nil {
-		return nil, fmt.Errorf("the fleet is not first, planned or a file: %w", err)
+		return nil, fmt.Errorf("the fleet is not first, planned, thousand or a file: %w", err)
 	}
 	fleet, err := readFleet(file)
 	if err != nil {

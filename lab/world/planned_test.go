@@ -68,3 +68,14 @@ func TestMichiganIsSurroundedFromNearbyWithNoHint(t *testing.T) {
 		assert.Less(t, geo.DistanceKm(fleet[i].Position, michigan.Centre()), 1000.0, fleet[i].ID)
 	}
 }
+
+func TestTheLargeFleetHasAThousandVerifiersInThreeHundredMetros(t *testing.T) {
+	fleet, err := world.Fleet("thousand")
+	require.NoError(t, err)
+	metros := map[string]bool{}
+	for _, v := range fleet {
+		metros[v.Metro] = true
+	}
+	assert.Len(t, fleet, 1000)
+	assert.Len(t, metros, 300)
+}

@@ -90,5 +90,5 @@ func TestAFleetFromAFile(t *testing.T) {
 	}, fleet)
 
 	_, err = world.Fleet("second")
-	require.ErrorContains(t, err, "not first, planned or a file")
+	require.ErrorContains(t, err, "not first, planned, thousand or a file")
 }

@@ -63,7 +63,7 @@ The row "servers" weighs each country by its servers.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&fleet, "fleet", "first", "first, planned or a file")
+	flags.StringVar(&fleet, "fleet", "first", "first, planned, thousand or a file")
 	flags.StringSliceVar(&maps, "map", []string{"fibre", "backbone", "internet", "broadband"}, "the delay maps")
 	flags.StringSliceVar(&down, "down", nil, "verifiers that are down, as ids or patterns such as 'cmh-*'")
 	flags.Float64Var(&study.Busy, "busy", 0, "how full every verifier is, from 0 to 1")
