@@ -565,6 +565,10 @@ paths:
       summary: The signed Merkle tree of the tenant's log
       security: [{apiKey: [audit]}]
       parameters:
+        - name: up_to
+          in: query
+          description: Give the log as it was when this seq had just been saved. The head has that time.
+          schema: {type: integer, format: int64, minimum: 1}
         - $ref: '#/components/parameters/tenant'
       responses:
         '200':

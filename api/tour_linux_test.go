@@ -77,7 +77,7 @@ func (s *server) checks(t *testing.T) {
 		"/v1/keys", "/.well-known/jwks.json", "/v1/verdicts/" + verdict.Challenge, "/v1/audit/records", "/v1/audit?after=9",
 		"/v1/audit?after=0&limit=5&subject=alice&from=2020-01-01T00:00:00Z&to=2999-01-01T00:00:00Z&wait_ms=1",
 		"/v1/audit/records?region=US-CO", "/v1/audit/checkpoint", "/v1/audit/frontier?seq=3", "/v1/audit/inclusions?size=3&seq=1&seq=3", "/v1/audit/consistency?old=1&size=3",
-		"/v1/audit/listings/" + verdict.Evidence.Measurements[0].Listing,
+		"/v1/audit/checkpoint?up_to=2", "/v1/audit/listings/" + verdict.Evidence.Measurements[0].Listing,
 	} {
 		ok[none](t, s, key, "GET "+path, nil)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/recordpage"
 )
 
 // Verdict returns a challenge's saved verdict with its evidence, or the problem api.CodeNotFound.
@@ -22,7 +23,16 @@ func (c *Client) Audit(ctx context.Context, query api.AuditQuery) (*api.AuditPag
 
 // Records returns one page of the tenant's verdicts as they are stored.
 func (c *Client) Records(ctx context.Context, query api.AuditQuery) (*api.RecordPage, error) {
-	return get[api.RecordPage](ctx, c, query.Wait, "/v1/audit/records?"+encodeQuery(query))
+	header := c.headerFor(ctx, http.MethodGet).Clone()
+	header.Set("Accept", recordpage.MediaType+", application/json")
+	var encoded []byte
+	err := c.send(ctx, false, request{
+		method: http.MethodGet, url: "/v1/audit/records?" + encodeQuery(query), header: header, out: &encoded, timeout: callTimeout + query.Wait,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return recordpage.Decode(encoded)
 }
 
 // Head returns the signed end of the tenant's log.

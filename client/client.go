@@ -171,9 +171,13 @@ func encode(in any) ([]byte, error) {
 	return body, nil
 }
 
+// mostReserved bounds the memory that is taken on the word of an answer's Content-Length.
+const mostReserved = 4 << 20
+
 func decode(response *http.Response, out any) error {
 	buffer := buffers.Get()
 	defer buffers.Put(buffer)
+	buffer.Grow(int(min(max(response.ContentLength, 0), mostReserved)) + bytes.MinRead)
 	var answer io.Reader = response.Body
 	if response.Header.Get("Content-Encoding") == "gzip" {
 		unpacked, err := gzip.NewReader(answer)

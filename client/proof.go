@@ -17,6 +17,12 @@ func (c *Client) Checkpoint(ctx context.Context) (*api.Checkpoint, error) {
 	return get[api.Checkpoint](ctx, c, 0, "/v1/audit/checkpoint")
 }
 
+// CheckpointAt returns the checkpoint that the log had when it ended with a verdict, or the latest if it has not got that far.
+// A service of 0.5.1 or earlier always returns the latest.
+func (c *Client) CheckpointAt(ctx context.Context, seq uint64) (*api.Checkpoint, error) {
+	return get[api.Checkpoint](ctx, c, 0, fmt.Sprint("/v1/audit/checkpoint?up_to=", seq))
+}
+
 // Frontier returns the tree that ends with the verdict of that sequence number.
 func (c *Client) Frontier(ctx context.Context, seq uint64) (*api.Frontier, error) {
 	return get[api.Frontier](ctx, c, 0, fmt.Sprint("/v1/audit/frontier?seq=", seq))

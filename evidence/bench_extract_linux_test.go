@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -86,7 +87,8 @@ func BenchmarkExtract(b *testing.B) {
 	})
 }
 
-// BenchmarkCompare times `regioncheck audit compare` on a real cluster, whose log has copies of one check with a device.
+// BenchmarkCompare times `regioncheck audit compare` and `audit feed` on a real cluster, whose log has copies of one check with
+// a device. It needs -benchtime 1x.
 func BenchmarkCompare(b *testing.B) {
 	lab := labtest.Start(b, sandbox.Config{Coordinators: 1, Replicas: 1, Slow: 1})
 	colorado := recordtest.NewColorado(b)
@@ -97,17 +99,39 @@ func BenchmarkCompare(b *testing.B) {
 	require.NoError(b, err)
 	saveCopies(b, saver, c.Record.Encode(), *logSize)
 
-	var out strings.Builder
-	command := lab.Command(lab.Env(lab.APIKeys[sandbox.Tenant]), "audit", "compare")
-	command.Stdout = &out
-	began := time.Now()
-	require.NoError(b, command.Start())
-	peakKiB := watchPeak(command.Process.Pid)
-	require.NoError(b, command.Wait())
-	require.Contains(b, out.String(), fmt.Sprintf("has %d verdicts", *logSize))
-	b.ReportMetric(time.Since(began).Seconds(), "s")
-	b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "CPU-s")
-	b.ReportMetric(peakKiB/1024, "peak-MiB")
+	key, err := lab.Admin().CreateAPIKey(b.Context(), api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeFeed}, Regions: []string{"US-CO"}})
+	require.NoError(b, err)
+
+	run := func(b *testing.B, apiKey string, out io.Writer, args ...string) {
+		b.Helper()
+		command := lab.Command(lab.Env(apiKey), args...)
+		command.Stdout = out
+		require.NoError(b, command.Start())
+		peakKiB := watchPeak(command.Process.Pid)
+		require.NoError(b, command.Wait())
+		b.ReportMetric(float64(*logSize)/b.Elapsed().Seconds(), "verdicts/s")
+		b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "CPU-s")
+		b.ReportMetric(peakKiB/1024, "peak-MiB")
+	}
+	for range 3 {
+		b.Run("compare", func(b *testing.B) {
+			var out strings.Builder
+			run(b, lab.APIKeys[sandbox.Tenant], &out, "audit", "compare")
+			require.Contains(b, out.String(), fmt.Sprintf("has %d verdicts", *logSize))
+		})
+		b.Run("feed", func(b *testing.B) {
+			var lines lineCounter
+			run(b, key.Secret, &lines, "audit", "feed", "--cursor", filepath.Join(b.TempDir(), "cursor"))
+			require.EqualValues(b, *logSize/10*9, lines)
+		})
+	}
+}
+
+type lineCounter int
+
+func (c *lineCounter) Write(text []byte) (int, error) {
+	*c += lineCounter(bytes.Count(text, []byte("\n")))
+	return len(text), nil
 }
 
 // watchPeak returns a child's peak memory once it has exited. The figure from wait4 would include this process's.

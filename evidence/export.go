@@ -30,6 +30,8 @@ var errOtherLog = errors.New("the service's log is not the one that this run beg
 type ExportOptions struct {
 	// After leaves out the verdicts up to that sequence number.
 	After uint64
+	// UpTo, if set, leaves out those after that one. So several runs can each export a part.
+	UpTo uint64
 	// Challenge exports only that challenge's verdict.
 	Challenge string
 	// Progress, if set, is told the last sequence number written and the last one to write.
@@ -58,6 +60,9 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 	}
 	before := place{first.After, first.Chain}
 	at, err := file.resume(&first, options.After, func(at place) error {
+		if options.UpTo != 0 && at.seq > options.UpTo {
+			return fmt.Errorf("it already goes on to verdict %d", at.seq)
+		}
 		same, err := before, error(nil)
 		if at.seq != before.seq {
 			same, err = placeAt(ctx, service, at.seq)
@@ -72,7 +77,7 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 	}
 	e := &exporter{service: service, file: file.to, version: first.Version, written: map[any]bool{}}
 	prepare := func(records []api.Record) (page, error) { return e.pageOf(records, nil) }
-	err = readRange(ctx, service, at.seq, last.seq, prepare, func(p page, end uint64) error {
+	err = readRange(ctx, everyRecord(service), at.seq, last.seq, prepare, func(p page, end uint64) error {
 		for _, next := range p.links {
 			if err := next.extends(at.chain); err != nil && first.Challenge == "" {
 				return fmt.Errorf("%w: %w", errOtherLog, err)
@@ -116,7 +121,7 @@ func plan(ctx context.Context, service *client.Client, options ExportOptions) (f
 		}
 		return start{Version: exportVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, place{v.Seq, claims.Chain}, end{Head: v.Token}, nil
 	}
-	c, err := patiently(ctx, service.Checkpoint)
+	c, err := patiently(ctx, func(ctx context.Context) (*api.Checkpoint, error) { return checkpointAt(ctx, service, options.UpTo) })
 	if err != nil {
 		return first, last, closing, err
 	}
@@ -134,6 +139,17 @@ func plan(ctx context.Context, service *client.Client, options ExportOptions) (f
 		first.Tree, err = patiently(ctx, func(ctx context.Context) (*tree.Frontier, error) { return first.findTree(ctx, service) })
 	}
 	return first, place{c.Head.Seq, c.Head.Chain}, end{Head: c.Head.Token, Checkpoint: c.Note}, err
+}
+
+func checkpointAt(ctx context.Context, service *client.Client, upTo uint64) (*api.Checkpoint, error) {
+	if upTo == 0 {
+		return service.Checkpoint(ctx)
+	}
+	c, err := service.CheckpointAt(ctx, upTo)
+	if err == nil && c.Head.Seq > upTo {
+		return nil, api.Refuse(api.CodeBadRequest, "this service's release cannot end an export before the log's last verdict")
+	}
+	return c, err
 }
 
 func placeAt(ctx context.Context, service *client.Client, seq uint64) (place, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -20,11 +21,28 @@ func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to tim
 	if err != nil {
 		return "", err
 	}
-	// The ledger's time can go back at a new epoch, so a period is no one range of numbers, and only the service can find its pages.
-	period := Selection{From: from, To: to}
-	_, err = each(ctx, head.Tenant, period.pages(ctx, service, head.Seq), nil,
-		func(_ context.Context, records []api.Record) (T, error) { return prepare(records) }, take)
-	return head.Tenant, err
+	read := func(ctx context.Context, after, upTo uint64) ([]api.Record, uint64, error) {
+		return fetchPeriod(ctx, service, api.AuditQuery{After: after, From: from, To: to}, upTo, head.Seq)
+	}
+	return head.Tenant, readRange(ctx, read, head.Expired, head.Seq, prepare, func(page T, _ uint64) error { return take(page) })
+}
+
+// fetchPeriod is a rangeReader for a query's times, in a log that ends at last. The ledger's time can go back at a new epoch,
+// so a period is no one range of numbers, and only the service can tell where it goes on.
+func fetchPeriod(ctx context.Context, service *client.Client, query api.AuditQuery, upTo, last uint64) (records []api.Record, end uint64, _ error) {
+	for query.After < upTo {
+		query.Limit = int(upTo - query.After)
+		page, err := patiently(ctx, func(ctx context.Context) (*api.RecordPage, error) { return service.Records(ctx, query) })
+		if err != nil {
+			return nil, 0, err
+		}
+		records = append(records, slices.DeleteFunc(page.Records, func(r api.Record) bool { return r.Seq > last })...)
+		if !page.More {
+			return records, last, nil
+		}
+		query.After = page.Next
+	}
+	return records, min(query.After, last), nil
 }
 
 // The service ends an answer after two minutes, and several pages share the link. So pages start small, grow
@@ -47,10 +65,24 @@ func nextPage(size uint64, took time.Duration) uint64 {
 
 var errJump = errors.New("the sequence numbers jump")
 
+// A rangeReader returns the records from after to end, which is upTo or, where there is nothing to read, beyond it.
+type rangeReader func(ctx context.Context, after, upTo uint64) (_ []api.Record, end uint64, _ error)
+
+// everyRecord reads a log that must lack none.
+func everyRecord(service *client.Client) rangeReader {
+	return func(ctx context.Context, after, upTo uint64) ([]api.Record, uint64, error) {
+		records, err := fetch(ctx, service, after, upTo)
+		if err != nil {
+			return nil, 0, err
+		}
+		return records, records[len(records)-1].Seq, nil
+	}
+}
+
 // readRange reads the records whose numbers are above after, up to last. It passes each page to prepare, and passes the
 // results to take in order, each with the number at which its page ends. It reads several pages at once, and plans them anew
 // after a jump in the numbers.
-func readRange[T any](ctx context.Context, service *client.Client, after, last uint64,
+func readRange[T any](ctx context.Context, read rangeReader, after, last uint64,
 	prepare func([]api.Record) (T, error), take func(page T, end uint64) error,
 ) error {
 	type page struct {
@@ -65,11 +97,11 @@ func readRange[T any](ctx context.Context, service *client.Client, after, last u
 			next = p.upTo
 			if !yield(func(ctx context.Context) (page, error) {
 				began := time.Now()
-				records, err := fetch(ctx, service, from, p.upTo)
+				records, end, err := read(ctx, from, p.upTo)
 				if err != nil {
 					return p, err
 				}
-				p.end, p.took = records[len(records)-1].Seq, time.Since(began)
+				p.end, p.took = end, time.Since(began)
 				p.value, err = prepare(records)
 				return p, err
 			}) {

@@ -65,6 +65,10 @@ func (a auditor) extractsAndProofs() {
 	check("bob", "alice", "bob")
 	a.run(0, "audit export tuesday.jsonl --after 2")
 	assert.Contains(t, a.run(0, "verify tuesday.jsonl --after 2 --kept monday.jsonl --kept monday.checkpoint"+key), "one history")
+	a.run(0, "audit export part.jsonl --after 2 --up-to 4")
+	assert.Contains(t, a.run(0, "verify part.jsonl --after 2 --kept monday.jsonl"+key), "verdicts 3 to 4")
+	a.run(0, "verify tuesday.jsonl --after 2 --kept part.jsonl"+key)
+	assert.Contains(t, a.run(1, "audit export part.jsonl --after 2 --up-to 3"), "already goes on to verdict 4")
 
 	assert.Contains(t, a.run(0, "audit export alice.jsonl --subject alice --region US-CO --from 2020-01-01 --to 2999-01-01"), "holds 2 of")
 	assert.Contains(t, a.run(0, "verify alice.jsonl --complete"+key), "no others match, up to verdict 5")

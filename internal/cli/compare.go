@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/client"
+	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/cli/trial"
 	"regioncheck/internal/protocol/decision"
 )
@@ -50,6 +51,7 @@ where the two checks disagree, and what each choice of near_km would have refuse
 			if err := checkWritable(picture); err != nil {
 				return err
 			}
+			defer buffers.Ballast()()
 			tell := progress(cmd)
 			read := func(disagreements io.Writer) error {
 				return report.Read(cmd.Context(), service, region, disagreements, func(upTo time.Time) {

@@ -18,6 +18,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/base/confine"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
@@ -83,6 +84,7 @@ func RunWorker(from io.Reader, to io.Writer, log *slog.Logger) error {
 		log.Warn("the kernel does not confine the worker, so its work may slow checks", "error", err)
 	}
 	debug.SetMemoryLimit(workerHeap)
+	defer buffers.Ballast()()
 	runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/2))
 	inherited := os.NewFile(3, "listener")
 	listener, err := net.FileListener(inherited)

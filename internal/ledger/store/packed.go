@@ -201,11 +201,17 @@ func (f *finder) readGroup(start int, group []pack.Info, span pack.Span) error {
 func (f *finder) readMember(info *pack.Info, span pack.Span, l lead) error {
 	own, err := f.extent(info, span)
 	span.First, span.Last = own.First, own.Last
-	if err != nil || !f.wants(span) {
+	if err == nil {
+		err = f.readSwept(info)
+	}
+	if err != nil || f.page.More || !f.wants(span) {
 		return err
 	}
 	f.cost += packCost
-	if err := f.usePack(info, func(p *pack.Reader) error { return f.readPack(p, f, l) }); err != nil {
+	if err := f.usePack(info, func(p *pack.Reader) error {
+		defer f.beginSweep(info, p.Blocks())
+		return f.readPack(p, f, l)
+	}); err != nil {
 		return err
 	}
 	f.pass(span)
@@ -231,16 +237,20 @@ func (r *reader) readPack(p *pack.Reader, f *finder, l lead) (err error) {
 		if err != nil {
 			return err
 		}
-		for i := range r.inOrder(len(verdicts)) {
-			v := &verdicts[i]
-			one := pack.Span{Tenant: v.Tenant, First: v.Seq, Last: v.Seq, LeastMs: v.TimeMs, MostMs: v.TimeMs}
-			if r.wants(one) && (subject == "" || subject == v.Subject) && bytes.Contains(v.Body, []byte(r.query.Context)) {
-				if r.page.More = !r.hasRoom(); !r.page.More {
-					r.add(v.Saved, v.Subject)
-				}
-			}
-		}
-		r.pass(blocks[block].Span)
+		r.takeBlock(blocks[block].Span, verdicts)
 	}
 	return nil
+}
+
+func (r *reader) takeBlock(span pack.Span, verdicts []pack.Verdict) {
+	for i := range r.inOrder(len(verdicts)) {
+		v := &verdicts[i]
+		one := pack.Span{Tenant: v.Tenant, First: v.Seq, Last: v.Seq, LeastMs: v.TimeMs, MostMs: v.TimeMs}
+		if r.wants(one) && (r.query.Subject == "" || r.query.Subject == v.Subject) && bytes.Contains(v.Body, []byte(r.query.Context)) {
+			if r.page.More = !r.hasRoom(); !r.page.More {
+				r.add(v.Saved, v.Subject)
+			}
+		}
+	}
+	r.pass(span)
 }

@@ -67,6 +67,7 @@ type Store struct {
 	removals  pack.Removals
 	searching searching
 	extents   extents
+	sweeps    sweeps
 
 	snapshot atomic.Pointer[Snapshot]
 	// replacing is held to write the snapshot's file, and guards installed.

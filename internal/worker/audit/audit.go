@@ -5,6 +5,7 @@ package audit
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -13,6 +14,7 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/protocol/recordpage"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -114,8 +116,22 @@ func (s *service) paged(present func(ledger.Page) (any, error)) func(http.Respon
 		if err != nil {
 			return err
 		}
+		if records, is := answer.(*api.RecordPage); is && strings.Contains(r.Header.Get("Accept"), recordpage.MediaType) {
+			return writeBinary(w, records)
+		}
 		return web.WriteJSON(w, answer)
 	}
+}
+
+func writeBinary(w http.ResponseWriter, page *api.RecordPage) error {
+	encoded, err := recordpage.Encode(page)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", recordpage.MediaType)
+	w.WriteHeader(http.StatusOK)
+	_, err = w.Write(encoded)
+	return err
 }
 
 func (s *service) verdicts(page ledger.Page) (any, error) {

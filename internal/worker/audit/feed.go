@@ -12,10 +12,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/klauspost/compress/gzip"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
@@ -103,24 +106,35 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 	if err != nil {
 		return err
 	}
-	page := api.FeedPage{Erasures: refs.erasures(removals), Cursor: feedCursor{saved.Next, rev}.String(), More: saved.More || len(removals) >= query.Limit}
-	if page.Verdicts, err = refs.verdicts(saved.Saved, s.Keys); err != nil {
-		return err
+	page := struct {
+		api.FeedPage
+		Verdicts []jsontext.Value `json:"verdicts"`
+	}{
+		api.FeedPage{Erasures: refs.erasures(removals), Cursor: feedCursor{saved.Next, rev}.String(), More: saved.More || len(removals) >= query.Limit},
+		make([]jsontext.Value, len(saved.Saved)),
 	}
-	if len(r.Key.Regions) != 0 {
-		hideOrigins(page.Verdicts)
+	if err := parallel.Try(pageCores, saved.Saved, func(i int, saved *ledger.Saved) error {
+		v, err := refs.verdict(*saved, s.Keys)
+		if err != nil {
+			return err
+		}
+		if len(r.Key.Regions) != 0 {
+			hideOrigin(v.Claims)
+		}
+		page.Verdicts[i], err = json.Marshal(&v, jsontext.AllowInvalidUTF8(true))
+		return err
+	}); err != nil {
+		return err
 	}
 	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { err = web.WriteJSON(w, &page) })).ServeHTTP(w, r.Request)
 	return err
 }
 
-// hideOrigins leaves out the places that come from earlier verdicts, which may be of any region.
-func hideOrigins(verdicts []api.FeedVerdict) {
-	for _, v := range verdicts {
-		if v.Claims != nil && v.Claims.Travel != nil {
-			from := &v.Claims.Travel.From
-			*from = api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt}
-		}
+// hideOrigin leaves out a place that comes from an earlier verdict, which may be of any region.
+func hideOrigin(claims *api.Claims) {
+	if claims != nil && claims.Travel != nil {
+		from := &claims.Travel.From
+		*from = api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt}
 	}
 }
 
@@ -141,25 +155,17 @@ func (salt subjectRefs) erasures(removals []*ledger.Removal) (erasures []api.Fee
 	return erasures
 }
 
-func (salt subjectRefs) verdicts(page []ledger.Saved, keys *keyring.Ring) ([]api.FeedVerdict, error) {
-	verdicts := make([]api.FeedVerdict, len(page))
-	for i, saved := range page {
-		if redaction.Is(saved.Body) {
-			left, err := verdict.Of(saved, nil, keys, false)
-			if err != nil {
-				return nil, err
-			}
-			verdicts[i].Redacted = left
-			continue
-		}
-		rec, err := verdict.Decode(saved)
-		if err != nil {
-			return nil, err
-		}
-		_, claims := verdict.Unsigned(saved, rec, false)
-		verdicts[i] = api.FeedVerdict{SubjectRef: salt.of(entry.SubjectHash(claims.Tenant, claims.Subject)), Claims: &claims}
+func (salt subjectRefs) verdict(saved ledger.Saved, keys *keyring.Ring) (api.FeedVerdict, error) {
+	if redaction.Is(saved.Body) {
+		left, err := verdict.Of(saved, nil, keys, false)
+		return api.FeedVerdict{Redacted: left}, err
 	}
-	return verdicts, nil
+	rec, err := verdict.Decode(saved)
+	if err != nil {
+		return api.FeedVerdict{}, err
+	}
+	_, claims := verdict.Unsigned(saved, rec, false)
+	return api.FeedVerdict{SubjectRef: salt.of(entry.SubjectHash(claims.Tenant, claims.Subject)), Claims: &claims}, nil
 }
 
 // findInFeed refuses another region's verdict just as one that does not exist.

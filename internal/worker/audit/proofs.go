@@ -30,6 +30,9 @@ func (s *service) prove(r *web.Request, query ledger.ProofQuery) (proofs ledger.
 
 func (s *service) checkpoint(r *web.Request) (any, error) {
 	head, err := s.readHead(r)
+	if err == nil && r.URL.Query().Has("up_to") {
+		head, err = s.earlierHead(r, head)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -40,6 +43,28 @@ func (s *service) checkpoint(r *web.Request) (any, error) {
 		return nil, err
 	}
 	return verdict.Checkpoint(r.Tenant, head, proofs.Frontier, s.Keys)
+}
+
+// earlierHead returns the head as it was when the request's verdict had just been saved. It has that time, so it hides no later verdict.
+func (s *service) earlierHead(r *web.Request, head ledger.Head) (ledger.Head, error) {
+	upTo, err := numbers(r.URL.Query(), "up_to")
+	if err != nil || upTo[0] >= head.Seq {
+		return head, err
+	}
+	page := ledger.Page{Next: max(upTo[0], 1) - 1, More: true}
+	for page.More && len(page.Saved) == 0 {
+		page, err = s.Ledger.Read(r.Context(), ledger.Query{Tenant: r.Tenant, After: page.Next, Limit: 1})
+		if err != nil {
+			return head, err
+		}
+	}
+	if len(page.Saved) == 0 || page.Saved[0].Seq != upTo[0] {
+		return head, api.Refuse(api.CodeNotFound, "the log has no verdict %d: it has expired, or the numbers jump over it", upTo[0])
+	}
+	last := page.Saved[0]
+	head.Seq, head.Chain = last.Seq, last.Chain
+	head.TimeMs = min(head.TimeMs, last.TimeMs)
+	return head, nil
 }
 
 // numbers reads a parameter that must be given.

@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/ledger"
 )
 
 // searchTime is how long one request reads on through verdicts that its filter drops.
 const searchTime = time.Second
+
+// pageCores is how many cores decode one page. A reader with a cursor can have only one page under way.
+const pageCores = 4
 
 // Filter keeps verdicts by what the ledger does not select exactly. An empty field keeps all.
 type Filter struct {
@@ -59,10 +63,15 @@ func Search(ctx context.Context, read func(context.Context, ledger.Query) (ledge
 		if err != nil {
 			return page, err
 		}
+		kept := make([]bool, len(page.Saved))
+		if err := parallel.Try(pageCores, page.Saved, func(i int, saved *ledger.Saved) (err error) {
+			kept[i], err = f.Keeps(*saved)
+			return err
+		}); err != nil {
+			return page, err
+		}
 		for i, saved := range page.Saved {
-			if keeps, err := f.Keeps(saved); err != nil {
-				return page, err
-			} else if keeps {
+			if kept[i] {
 				saved.Body = bytes.Clone(saved.Body) // or it would keep its whole page
 				found = append(found, saved)
 			}
