@@ -14,7 +14,7 @@ import (
 	"regioncheck/internal/base/codec"
 )
 
-// MediaType, in a request's Accept, asks for this form. A service of 0.5.1 or earlier answers with JSON anyway.
+// MediaType asks for this form in a request's Accept. A service of 0.5.1 or earlier answers with JSON anyway.
 const MediaType = "application/vnd.regioncheck.records"
 
 const version = 1
@@ -32,7 +32,7 @@ func Encode(page *api.RecordPage) (_ []byte, err error) {
 			redaction, err = json.Marshal(r.Redacted)
 		}
 		b = codec.AppendBytes(codec.AppendUvarints(b, r.Seq, uint64(r.SavedMs)), r.Chain)
-		return codec.AppendBytes(codec.AppendBytes(b, []byte(r.Body)), redaction)
+		return codec.AppendBytes(codec.AppendBytes(b, r.Body), redaction)
 	})
 	return b, err
 }
