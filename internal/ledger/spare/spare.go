@@ -6,6 +6,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -16,6 +17,8 @@ var Cores = max(1, runtime.GOMAXPROCS(0)/2)
 var (
 	all    = semaphore.NewWeighted(int64(Cores))
 	owners sync.Map // of *semaphore.Weighted
+	// readers counts the steps of owners that wait for a turn.
+	readers atomic.Int64
 )
 
 type ownerKey struct{}
@@ -32,7 +35,7 @@ func Do(ctx context.Context, step func()) error {
 		own, _ = owners.LoadOrStore(ctx.Value(ownerKey{}), semaphore.NewWeighted(int64(Cores)))
 	}
 	for _, turns := range []*semaphore.Weighted{own.(*semaphore.Weighted), all} {
-		if err := turns.Acquire(ctx, 1); err != nil {
+		if err := await(ctx, turns); err != nil {
 			return err
 		}
 		defer turns.Release(1)
@@ -41,10 +44,24 @@ func Do(ctx context.Context, step func()) error {
 	return nil
 }
 
+func await(ctx context.Context, turns *semaphore.Weighted) error {
+	if ctx.Value(ownerKey{}) != nil {
+		readers.Add(1)
+		defer readers.Add(-1)
+	}
+	return turns.Acquire(ctx, 1)
+}
+
 // Yield lets every goroutine and thread that is waiting for this core go first. Work that calls it every few hundred
 // microseconds has the lowest priority. The kernel's idle class would do the same, but a starved thread of that class
 // holds up each garbage collection, and so the whole replica: see journal/cheaper-packing.md.
-func Yield() {
+//
+// It reports whether it did. It does not while a read waits for a turn: its caller holds one, and would pass its priority on to the read.
+func Yield() bool {
+	if readers.Load() > 0 {
+		return false
+	}
 	runtime.Gosched()
 	yieldCore()
+	return true
 }

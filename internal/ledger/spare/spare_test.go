@@ -36,3 +36,23 @@ func TestAGreedyOwnerLeavesOthersTheirShareAndSavesTheirCores(t *testing.T) {
 		assert.InEpsilon(t, greedy.Load(), own.Load(), 0.1)
 	})
 }
+
+func TestAStepDoesNotGiveWayWhileAReadWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ended := make(chan struct{})
+		var working sync.WaitGroup
+		begin := func(ctx context.Context) {
+			working.Go(func() { assert.NoError(t, Do(ctx, func() { <-ended })) })
+			synctest.Wait()
+		}
+		for range Cores + 1 {
+			begin(t.Context())
+		}
+		assert.True(t, Yield())
+		begin(For(t.Context(), ""))
+		assert.False(t, Yield())
+		close(ended)
+		working.Wait()
+		assert.True(t, Yield())
+	})
+}
