@@ -84,7 +84,8 @@ func deal(cpus []int, members []*member, each int) []int {
 }
 
 // setApart gives verifiers a role's share of the cores, and returns the rest. A few get their own, since busy ones that
-// share cores wait as long as they run. Many share them all, where their waking interrupts no coordinator or replica.
+// share cores wait as long as they run. Many share them all, where their waking seldom interrupts a coordinator or
+// replica. The others may then use a quarter of those too, or one side would be full while the other had cores idle.
 func setApart(cpus []int, verifiers []*member) []int {
 	const least, most = 2, 4
 	share := roleShare(cpus)
@@ -97,7 +98,7 @@ func setApart(cpus []int, verifiers []*member) []int {
 	for _, m := range verifiers {
 		m.cpus = cpus[:share]
 	}
-	return cpus[share:]
+	return cpus[share-(share+1)/4:]
 }
 
 // takeQuarter takes a quarter of the cores that verifiers share, if they do.
@@ -126,16 +127,23 @@ func (c *Cluster) KeepToSpareCPUs() error {
 	return eachThread(os.Getpid(), "choosing cores", func(id int) error { return unix.SchedSetaffinity(id, cpuSet(c.spareCPUs)) })
 }
 
-// GiveWay lowers, for good, the priority of the nodes, of this process and of all that it starts from now on. A delay
-// line that is already running then gets a core when it needs one, even on a machine with none to spare.
-func (c *Cluster) GiveWay() error {
-	const steps = 8 // which leave each thread a sixth of the line's weight
-	err := lower(os.Getpid(), steps)
+// giveWaySteps leave each thread a sixth of its weight.
+const giveWaySteps = 8
+
+// GiveWay lowers the nodes' priority for good. A delay line or proxy that is already running then gets a core when it
+// needs one, even on a machine with none to spare. This process gives way too, with all that it starts from now on,
+// unless the lines have their own cores: its lateness would count as the nodes'.
+func (c *Cluster) GiveWay() (err error) {
+	inherited := len(c.linkCPUs) == 0
+	if inherited {
+		err = lower(os.Getpid(), giveWaySteps)
+	}
 	for _, m := range c.members {
 		m.mu.Lock()
+		m.lowerAtStart = !inherited
 		if m.process != nil && m.process.running() {
 			for _, pid := range family(m.process.cmd.Process.Pid) {
-				err = errors.Join(err, lower(pid, steps))
+				err = errors.Join(err, lower(pid, giveWaySteps))
 			}
 		}
 		m.mu.Unlock()

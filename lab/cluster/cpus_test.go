@@ -16,7 +16,7 @@ func TestVerifiersAreSetApart(t *testing.T) {
 		"none":            {cpus, nil, cpus},
 		"one":             {cpus, [][]int{{0, 1, 2, 3}}, cpus[4:]},
 		"a few":           {cpus, [][]int{{0, 1}, {2, 3}, {4, 5}}, cpus[6:]},
-		"many":            {cpus, [][]int{cpus[:6], cpus[:6], cpus[:6], cpus[:6]}, cpus[6:]},
+		"many":            {cpus, [][]int{cpus[:6], cpus[:6], cpus[:6], cpus[:6]}, cpus[5:]},
 		"a small machine": {cpus[:3], [][]int{nil, nil}, cpus[:3]},
 	} {
 		var verifiers []*member

@@ -26,6 +26,7 @@ type member struct {
 	mu           sync.Mutex
 	process      *process // nil while it is meant to be down
 	down, paused int
+	lowerAtStart bool // it has given way, and the lab has not
 	earlierCPU   time.Duration
 	trouble      []error
 }
@@ -54,6 +55,9 @@ func (m *member) startLocked() (err error) {
 	}
 	if m.paused > 0 {
 		m.process.freeze()
+	}
+	if m.lowerAtStart {
+		return lower(m.process.cmd.Process.Pid, giveWaySteps)
 	}
 	return nil
 }

@@ -17,8 +17,9 @@ import (
 	"regioncheck/lab/run/scenario"
 )
 
-// coresPerProxy is for how many of a machine's cores it gets one more process of proxies.
-const coresPerProxy = 4
+// proxiesFor says how many processes of proxies a machine gets. Each wakes 10,000 times a second under load, however
+// little it has to do, so a large machine gets few for its size.
+func proxiesFor(cores int) int { return max(1, min(cores/4, 2+cores/12)) }
 
 // Any program that can run a cluster, a test included, can also be one of its proxies' processes.
 func init() { link.ServeForwarder(new(proxies).obey) }
@@ -84,7 +85,7 @@ func (p *proxies) setUp(f *link.Forwarder, setup *proxySetup) error {
 func (c *Cluster) startProxies() error {
 	ports := c.proxiedPorts()
 	slices.SortStableFunc(ports, func(a, b proxiedPort) int { return cmp.Or(cmp.Compare(a.Node.Role, b.Node.Role), a.Offset-b.Offset) })
-	shares := make([][]proxiedPort, max(1, runtime.NumCPU()/coresPerProxy))
+	shares := make([][]proxiedPort, proxiesFor(runtime.NumCPU()))
 	for i, port := range ports {
 		share := i % len(shares)
 		if port.Node.Role == scenario.Replica && c.config.LedgerMbit > 0 {
