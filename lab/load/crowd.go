@@ -140,6 +140,12 @@ func (c *crowd) draw(rng *rand.Rand) member {
 	return m
 }
 
+// place spreads members evenly from 0 to under 1. Both tenants and load hosts get a stretch of that, so a small tenant
+// is played by one host. If every host played every tenant, their connections would outweigh their checks.
+func (c *crowd) place(m member) float64 {
+	return float64(link.Mix(c.seed, uint64(m.number))>>32) / (1 << 32)
+}
+
 // prover returns the same subject, region and position whenever it gets the same member.
 func (c *crowd) prover(m member) Prover {
 	kind := slices.Index(scenario.CheaterKinds, m.kind)
@@ -164,7 +170,7 @@ func (c *crowd) prover(m member) Prover {
 	}
 	p.Region = h.id
 	if c.stream.Tenants > 0 {
-		p.Tenant = c.stream.TenantName(zipf(rng, c.stream.Tenants, 1))
+		p.Tenant = c.stream.TenantName(zipfAt(c.place(m), c.stream.Tenants, 1))
 	}
 	return p
 }
@@ -180,8 +186,11 @@ func (h *home) trueSite(rng *rand.Rand) geo.Point {
 
 // zipf draws a rank from 1 to n, with chances in proportion to the area under x^-skew from rank-½ to rank+½.
 // The standard library's needs a skew above 1.
-func zipf(rng *rand.Rand, n int, skew float64) int {
-	low, high, u := 0.5, float64(n)+0.5, rng.Float64()
+func zipf(rng *rand.Rand, n int, skew float64) int { return zipfAt(rng.Float64(), n, skew) }
+
+// zipfAt returns the rank at the quantile u.
+func zipfAt(u float64, n int, skew float64) int {
+	low, high := 0.5, float64(n)+0.5
 	x := low * math.Pow(high/low, u)
 	if e := 1 - skew; math.Abs(e) > 1e-9 {
 		x = math.Pow((1-u)*math.Pow(low, e)+u*math.Pow(high, e), 1/e)

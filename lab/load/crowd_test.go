@@ -152,3 +152,21 @@ func BenchmarkNewKey(b *testing.B) {
 		newKeyPair("one")
 	}
 }
+
+func TestTenantsAreUnevenAndKeepToFewHosts(t *testing.T) {
+	const hosts = 14
+	s, err := scenario.Load("many-tenants")
+	require.NoError(t, err)
+	require.Len(t, s.Tenants(), 200)
+	crowds, err := newCrowds(s)
+	require.NoError(t, err)
+	c, checks, backends := crowds[0], map[string]int{}, map[string]bool{}
+	for a := range c.arrivals(s.Seconds, 0.01) {
+		tenant := c.prover(a.member).Tenant
+		checks[tenant]++
+		backends[fmt.Sprint(tenant, " on ", int(c.place(a.member)*hosts))] = true
+	}
+	assert.Len(t, checks, c.stream.Tenants)
+	assert.Greater(t, checks["ohio-1"], 10*checks["ohio-60"])
+	assert.Less(t, len(backends), c.stream.Tenants+hosts)
+}

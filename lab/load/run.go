@@ -112,7 +112,7 @@ func (r *run) stream(ctx context.Context, c *crowd) {
 		})
 	}
 	for a := range c.arrivals(r.Scenario.Seconds, r.Scale) {
-		if link.Mix(c.seed, uint64(a.member.number))%uint64(r.Shares) != uint64(r.Share) {
+		if int(c.place(a.member)*float64(r.Shares)) != r.Share {
 			continue
 		}
 		if begin := r.origin + a.at - scenario.Duration(c.stream.PrepareSeconds); begin > link.Now() || len(waiting) == startAtOnce {

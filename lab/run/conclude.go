@@ -110,7 +110,7 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 	r := l.inspection.tally.Finish(&all.Readings)
 	r.Cores = all.Cores
 	r.Broken = l.found.List()
-	r.Rejudged = l.inspection.rejudged
+	r.Rejudged = int(l.inspection.rejudged.Load())
 	r.SkewMs = report.Ms(l.accounts.skewMs())
 	text, err := json.Marshal(r, jsontext.WithIndent("  "), json.Deterministic(true))
 	err = errors.Join(

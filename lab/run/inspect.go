@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/geo"
@@ -27,6 +28,8 @@ const (
 	maxLines = 2_000_000
 	// mostReread is how many verdicts are read again at the end of a run that was checked as it went.
 	mostReread = 1000
+	// logsAtOnce is how many tenants' logs are read at once.
+	logsAtOnce = 16
 	// sayEvery is how many seconds of history are checked between two lines of progress.
 	sayEvery = 60
 )
@@ -44,7 +47,7 @@ type inspection struct {
 	// readers has one for each tenant, less those whose log has proved unreadable.
 	readers   []*auditor.Reader
 	keepLines bool
-	rejudged  int
+	rejudged  atomic.Int64
 	// lines counts those of history.jsonl and audit.jsonl.
 	lines map[string]int
 }
@@ -151,7 +154,7 @@ func highestNumbers(checks []history.Check) map[string]uint64 {
 // readLogs reads on in every log, and gives up those that fail.
 func (in *inspection) readLogs(read func(*auditor.Reader) (auditor.Log, error)) (all auditor.Log) {
 	logs := make([]auditor.Log, len(in.readers))
-	parallel.AtMost(2*runtime.GOMAXPROCS(0), logs, func(i int, log *auditor.Log) {
+	parallel.AtMost(logsAtOnce, logs, func(i int, log *auditor.Log) {
 		var err error
 		if *log, err = read(in.readers[i]); err != nil {
 			in.found.Add(history.AuditUnreadable, "%s: %v", in.readers[i].Tenant, err)
@@ -217,15 +220,16 @@ func (in *inspection) finish(ctx context.Context, all account) error {
 	err := in.take(round{Log: in.readLogs(func(r *auditor.Reader) (auditor.Log, error) { return r.ReadRest(ctx) })})
 	in.tally.Add(in.checker.Finish(in.reads, all.skewMs()))
 	in.say("judging the newest verdicts again")
-	for _, r := range in.readers {
+	parallel.AtMost(logsAtOnce, in.readers, func(i int, _ **auditor.Reader) {
+		r := in.readers[i]
 		rejudged, err := r.Rejudge(ctx, in.install.AuditKey, in.Out)
-		in.rejudged += rejudged
+		in.rejudged.Add(int64(rejudged))
 		if err == nil {
 			err = in.compareTrial(ctx, r.Auditor)
 		}
 		if err != nil {
 			in.found.Add(history.AuditUnreadable, "%s: %v", r.Tenant, err)
 		}
-	}
+	})
 	return errors.Join(err, appendLines(in, faultsFile, all.Faults))
 }
