@@ -14,7 +14,7 @@ type Rule struct {
 	Name    string `json:"rule"`
 }
 
-// The rules. docs/lab/lab.md says what each means.
+// The rules. README.md says what each means.
 var (
 	CheaterConfirmed   = Rule{1, "cheater_confirmed"}
 	HonestRejected     = Rule{1, "honest_rejected"}

@@ -25,7 +25,7 @@ type Setting struct {
 	Program string `json:"program"`
 }
 
-// Report is report.json. docs/lab/lab.md says what each figure means.
+// Report is report.json. README.md says what each figure means.
 type Report struct {
 	Version int `json:"version"`
 	Setting

@@ -1,4 +1,4 @@
-// Package scenario reads the JSON files that say what load and what faults a cluster gets. docs/lab/lab.md has the format.
+// Package scenario reads the JSON files that say what load and what faults a cluster gets. scenarios/README.md has the format.
 package scenario
 
 import (
