@@ -16,6 +16,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/client/operator"
+	"regioncheck/internal/base/parallel"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
@@ -48,19 +49,25 @@ func (c *Cluster) SetUp(ctx context.Context, in *Installation, tenants, regions 
 }
 
 func addTenants(ctx context.Context, admin *operator.Client, tenants []string) (map[string]string, error) {
+	const atOnce = 8
+	var mu sync.Mutex
 	keys := map[string]string{}
-	for _, tenant := range tenants {
+	err := parallel.Try(atOnce, tenants, func(i int, _ *string) error {
+		tenant := tenants[i]
 		if _, err := admin.PutTenant(ctx, tenant, api.TenantSettings{}); err != nil {
-			return nil, fmt.Errorf("adding the tenant %s: %w", tenant, err)
+			return fmt.Errorf("adding the tenant %s: %w", tenant, err)
 		}
 		scopes := []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeRegions, api.ScopeFleet}
 		key, err := admin.CreateAPIKey(ctx, api.NewAPIKey{Tenant: tenant, Scopes: scopes, Label: "lab"})
 		if err != nil {
-			return nil, fmt.Errorf("making a key for %s: %w", tenant, err)
+			return fmt.Errorf("making a key for %s: %w", tenant, err)
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		keys[tenant] = key.Secret
-	}
-	return keys, nil
+		return nil
+	})
+	return keys, err
 }
 
 // NewKeyClient returns a client with a new API key of a tenant. The caller must close it.

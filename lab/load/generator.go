@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"math"
 	"net/netip"
 	"sync"
@@ -59,7 +60,8 @@ type Generator struct {
 	lines    *lines
 	stations *stations // or nil
 	tenants  map[caller]*tenant
-	liars    sync.Map // a verifier's id to its cheat.Liar
+	clients  []*client.Client // all of the tenants'
+	liars    sync.Map         // a verifier's id to its cheat.Liar
 }
 
 // A caller is a tenant's backend. It is placed if Config.URLsFrom has its position.
@@ -81,7 +83,7 @@ func (g *Generator) tenantAt(name string, backend *[2]float64) *tenant {
 type tenant struct {
 	// backend asks, with the API key. Provers submit without one.
 	backend, provers *client.Client
-	// each reaches only one coordinator.
+	// each reaches only one coordinator. It carries the few resubmissions, and all tenants at a place share it.
 	each []*client.Client
 }
 
@@ -107,15 +109,12 @@ func New(config Config) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{Geography: geography, tenants: map[caller]*tenant{}}
-	for name, apiKey := range config.APIKeys {
-		if g.tenants[caller{tenant: name}], err = newTenant(config, apiKey, config.URLs); err != nil {
-			return nil, err
-		}
-		for at, urls := range config.URLsFrom { // A client that is never used never connects.
-			if g.tenants[caller{name, true, at}], err = newTenant(config, apiKey, urls); err != nil {
-				return nil, err
-			}
-		}
+	err = g.addTenants(caller{}, config.URLs)
+	for at, urls := range config.URLsFrom { // A client that is never used never connects.
+		err = errors.Join(err, g.addTenants(caller{placed: true, at: at}, urls))
+	}
+	if err != nil {
+		return nil, err
 	}
 	if g.lines, err = startLines(link.PoolConfig{Fleet: config.Fleet, SourceIP: config.SourceIP, CPUs: orAnyCPU(config.LinkCPUs)}); err != nil {
 		return nil, err
@@ -133,20 +132,26 @@ func orAnyCPU(cpus []int) []int {
 	return cpus
 }
 
-func newTenant(config Config, apiKey string, all []string) (*tenant, error) {
-	var failure error
+// addTenants gives every tenant a backend at one place, from which the coordinators have those URLs.
+func (g *Generator) addTenants(place caller, all []string) (failure error) {
+	config := &g.config
 	connect := func(apiKey string, urls ...string) *client.Client {
 		c, err := client.New(client.Config{
 			URLs: urls, APIKey: apiKey, RootCAs: config.RootCAs, Unbatched: config.Unbatched && apiKey == "" || config.SingleAsks && apiKey != "",
 		})
 		failure = cmp.Or(failure, err)
+		g.clients = append(g.clients, c)
 		return c
 	}
-	t := &tenant{backend: connect(apiKey, all...), provers: connect("", all...)}
+	var each []*client.Client
 	for _, url := range all {
-		t.each = append(t.each, connect("", url))
+		each = append(each, connect("", url))
 	}
-	return t, failure
+	for name, apiKey := range config.APIKeys {
+		place.tenant = name
+		g.tenants[place] = &tenant{backend: connect(apiKey, all...), provers: connect("", all...), each: each}
+	}
+	return failure
 }
 
 // LinkPIDs returns the ids of the link's processes, whose CPU time is part of the generator's.
@@ -158,10 +163,8 @@ func (g *Generator) Close() {
 	if g.stations != nil {
 		g.stations.close()
 	}
-	for _, t := range g.tenants {
-		for _, c := range append([]*client.Client{t.backend, t.provers}, t.each...) {
-			c.Close()
-		}
+	for _, c := range g.clients {
+		c.Close()
 	}
 }
 
