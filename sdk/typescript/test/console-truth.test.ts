@@ -169,6 +169,27 @@ test("a search for flagged servers in DE finds none of another region", async (t
   });
 });
 
+test("a fleet that is too large to list is counted whole, and its list says what it has", async (t) => {
+  const site = { site: "Main", region: "DE", position: { lat: 50, lon: 8 }, states: { confirmed: 999_999, outside: 1 }, flagged: 1 };
+  const moved = { name: "db12", region: "DE", site: "Main", state: "outside", flagged: true };
+  const inEach = await signIn(t, key, "");
+  await inEach(async (page) => {
+    await page.route("**/v1/fleet/status*", (route) => {
+      const query = new URL(route.request().url()).searchParams;
+      if (!query.has("limit")) return route.fulfill({ status: 413, json: { detail: "over 50000 servers match" } });
+      const list = query.get("state") === "confirmed" ? { servers: [{ ...moved, name: "web1", state: "confirmed", flagged: false }], next: "more" } : { servers: [moved] };
+      return route.fulfill({ json: { states: site.states, flagged: 1, sites: [site], outages: [], ...list } });
+    });
+    await page.getByRole("link", { name: "servers" }).click();
+    await cell(page, "db12").waitFor();
+    await page.locator(".tiles").getByText("999,999").waitFor();
+    await page.getByText("have only the flagged servers").waitFor();
+    await page.getByRole("combobox", { name: "State" }).selectOption("confirmed");
+    await cell(page, "web1").waitFor();
+    await page.getByText("only the first 5,000 confirmed servers").waitFor();
+  });
+});
+
 test("the overview says which checks it may lack, and blames no verifier for a region that none surround", async (t) => {
   regioncheck(lab.adminKey, ["region", "upload", "far", "-"], '{"type":"Polygon","coordinates":[[[10,50],[12,50],[12,52],[10,52],[10,50]]]}');
   const other = toolsFor(lab, { ...place, client: new Client({ ...place.config, apiKey: otherKey }) });

@@ -1,4 +1,4 @@
-// Package modeltest holds the rules for a watched server's state to the manual: docs/cobalt.md and docs/data.md.
+// Package modeltest holds the rules for a watched server's state to the manual: docs/cobalt.md, docs/data.md and ../README.md.
 //
 // The model shares nothing with package state, and remembers nothing. It answers each question from a server's whole history.
 // Where the manual leaves room, as in the time that an agent gets after an edit, it allows either answer. Play makes up

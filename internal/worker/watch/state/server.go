@@ -1,5 +1,5 @@
 // Package state says where one watched server stands. It is a fold: it reads no clock, store or network, and the same
-// events in the same order give the same state on every coordinator. docs/cobalt.md and docs/data.md have the rules.
+// events in the same order give the same state on every coordinator. docs/cobalt.md and ../README.md have the rules.
 //
 // # Events
 //
