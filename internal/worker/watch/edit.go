@@ -17,6 +17,7 @@ func (f *fold) applyEdit() {
 	}
 	f.edits = f.edits[1:]
 	f.Edit = e.mark
+	f.edited += max(len(e.begun), len(e.ended))
 	f.sites = nil
 	networks := f.networksOf(e.ended)
 	sharing := f.sharingIn(networks)

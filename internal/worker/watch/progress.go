@@ -26,6 +26,8 @@ type progress struct {
 	LatestMs  int64 `json:"latest_ms,omitzero"`
 	// Closings are the calendar's.
 	Closings []closing `json:"closings,omitempty"`
+	// edited counts the servers that edits have changed since it was stored.
+	edited int
 }
 
 // memories are by stamp.

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// Progress is stored for a statement that ends now, each day, after storeAfterEdits, and after storeAfterEach verdicts for each
-	// server, within bounds. A coordinator that starts, or goes back, reads no more than that.
+	// Progress is stored for a statement that ends now, each day, after storeAfterEdits or edits of half the servers, and after
+	// storeAfterEach verdicts for each server, within bounds. A coordinator that starts, or goes back, reads no more than that.
 	storeAfterEach  = 5
 	storeAfter      = 10_000
 	storeAfterMost  = 400_000
@@ -35,7 +35,7 @@ var errClaimed = errors.New("another coordinator is storing its progress")
 // dueToStore reports whether the stored progress is far behind.
 func (f *follower) dueToStore() bool {
 	verdicts := min(max(storeAfter, storeAfterEach*f.Memories.Len()), storeAfterMost)
-	return f.Seq >= f.seal.Seq+uint64(verdicts) || f.Edit.Number >= f.seal.Edit+storeAfterEdits
+	return f.Seq >= f.seal.Seq+uint64(verdicts) || f.Edit.Number >= f.seal.Edit+storeAfterEdits || f.edited >= max(storeAfter, f.Memories.Len()/2)
 }
 
 // storeUntilNow closes the fold at its head, and saves it.
@@ -84,6 +84,7 @@ func (s *Service) store(ctx context.Context, folded *fold, ended *day) (err erro
 		return err
 	}
 	f.seal = w.next
+	f.edited = 0
 	for {
 		if err := s.Catalog.Update(ctx, func(tx *catalog.Tx) error { return w.write(tx, abandoned) }); !errors.Is(err, errClaimed) {
 			return err

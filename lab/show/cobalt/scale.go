@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -26,6 +27,9 @@ const (
 	// Each of the world's sites is enrolled as halls of so many servers, and each customer has so many.
 	hallServers     = 500
 	customerServers = 10
+	// These bound the crowd.
+	handshakesOnCore = 4
+	mostConnected    = 5000
 	// timings is how often each question is timed.
 	timings = 5
 )
@@ -87,6 +91,7 @@ func (s *show) subdivide(ctx context.Context) (err error) {
 		each.balanced = float64(i%100) < 100*s.balanced
 		placed[each.stated.Name]++
 	}
+	s.crowd = newCrowd(handshakesOnCore*runtime.GOMAXPROCS(0), mostConnected)
 	if s.crowd.balancer, err = client.New(client.Config{URLs: s.URLs, RootCAs: s.Roots(), Unbatched: true}); err == nil {
 		context.AfterFunc(ctx, s.crowd.balancer.Close)
 	}

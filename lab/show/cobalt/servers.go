@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -39,8 +38,8 @@ type crowd struct {
 	balancer *client.Client
 }
 
-func newCrowd() *crowd {
-	return &crowd{handshakes: make(chan struct{}, 2*runtime.GOMAXPROCS(0)), connections: make(chan struct{}, 5000)}
+func newCrowd(handshakes, connections int) *crowd {
+	return &crowd{handshakes: make(chan struct{}, handshakes), connections: make(chan struct{}, connections)}
 }
 
 // server is one emulated server and its real agent.
