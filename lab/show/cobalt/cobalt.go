@@ -51,8 +51,8 @@ type options struct {
 	interval, spread       time.Duration
 	share, slow            float64
 	stay                   bool
-	// Only scaleAct has a count of servers, a length, and perhaps one site for all.
-	site string
+	// Only scaleAct has a count of servers, a length, and perhaps only some sites.
+	only []string
 	// balanced is the share of its agents that call through the crowd's balancer.
 	balanced float64
 	count    int
@@ -61,7 +61,7 @@ type options struct {
 
 // sites are those of the world that are played.
 func (o *options) sites() []world.Site {
-	return slices.DeleteFunc(slices.Clone(world.Sites()), func(site world.Site) bool { return o.site != "" && site.Name != o.site })
+	return slices.DeleteFunc(slices.Clone(world.Sites()), func(site world.Site) bool { return o.only != nil && !slices.Contains(o.only, site.Name) })
 }
 
 type show struct {

@@ -40,12 +40,15 @@ func scaleCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "scale",
 		Short: "Watch a million servers of one tenant, and time what it asks about them",
-		Long: `Start all 400 verifiers, enrol the servers from CSV files, and run the real agent for each over the emulated link. One in 180 is
-misplaced, and ten are moved. Time the feed of changes, one site's status and a statement for ten servers. Kill a
-coordinator, time the return of its states, and hold every server's state against the truth.
-A million servers take 32 cores and 64 GiB.`,
-		Example: `  regionlab fleet scale
-  regionlab fleet scale --servers 25000 --length 6m --site 'Frankfurt am Main' --verifiers 'fra-*,ams-*,par-*,zrh-*,muc-*,ber-*'`,
+		Long: `Enrol the servers from CSV files, and run the real agent for each over the emulated link. By default they are in Frankfurt,
+one in 81 is misplaced in Strasbourg, and 20 verifiers run. Move ten to Amsterdam, and time how soon the feed tells of them.
+Time one site's status and a statement for ten servers. Kill a coordinator, time the return of its states, and hold every
+server's state against the truth.
+
+A million servers need 32 cores, 64 GiB and the flags of the first example. With all the world's sites and verifiers, that
+machine carries only about 2,000 checks a second.`,
+		Example: `  regionlab fleet scale --balanced 0.75 --slow 4
+  regionlab fleet scale --servers 25000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if count < hallServers || o.slow < 1 || o.interval < api.MinInterval {
@@ -56,7 +59,7 @@ A million servers take 32 cores and 64 GiB.`,
 				inWorld += site.Servers
 			}
 			if inWorld == 0 {
-				return fmt.Errorf("the world has no site %q", o.site)
+				return fmt.Errorf("the world has no site %q", o.only)
 			}
 			o.count, o.share, o.spread = count, float64(count)/float64(inWorld), o.interval
 			if o.program == "" {
@@ -71,11 +74,11 @@ A million servers take 32 cores and 64 GiB.`,
 	flags := cmd.Flags()
 	flags.IntVar(&count, "servers", 1_000_000, "how many servers the tenant has")
 	flags.DurationVar(&o.interval, "interval", api.DefaultInterval, "their interval, over which their agents also start")
-	flags.DurationVar(&o.length, "length", 11*time.Minute, "how long after the first enrolment the questions begin")
+	flags.DurationVar(&o.length, "length", 2*api.DefaultInterval, "how long after the first enrolment the questions begin")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, for a machine that is too busy to keep time")
 	flags.Float64Var(&o.balanced, "balanced", 0, "the share of agents that use kept connections, as behind a load balancer that ends their TLS")
-	flags.StringVar(&o.site, "site", "", "put all the servers at this one of the world's sites")
-	flags.StringSliceVar(&o.verifiers, "verifiers", []string{"*"}, "the ids or patterns of those that run")
+	flags.StringSliceVar(&o.only, "sites", []string{home, "Strasbourg"}, "those of the world's sites that have servers")
+	flags.StringSliceVar(&o.verifiers, "verifiers", []string{"fra-*", "ams-[1-3]", "par-[1-3]", "zrh-[1-3]", "ber-[1-3]"}, "the ids or patterns of those that run")
 	flags.StringVar(&o.program, "program", "", "the regioncheck to run, by default the one beside this program")
 	return cmd
 }
