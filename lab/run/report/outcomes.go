@@ -138,7 +138,6 @@ func (t *Tally) measureOutcomes() {
 
 // countPicks counts the saved verdicts that name each verifier, which tells the hosts that need more cores.
 func (r *Report) countPicks(record *history.Record) {
-	r.Picks = map[string]int{}
 	for i := range record.Audit {
 		for _, m := range record.Audit[i].Evidence.Measurements {
 			if m.Reason != string(api.DiscardNotCalled) {

@@ -65,6 +65,7 @@ func TestFiguresOfASteadyRun(t *testing.T) {
 	assert.Equal(t, Ms(5), r.Waits.PeakOverFlight.P99)
 	assert.Equal(t, []Ms{1, 0.25}, []Ms{r.Waits.Ask.P50, r.Waits.Late.P50})
 	assert.Equal(t, 3, r.MostInFlight)
+	assert.Equal(t, map[string]int{"v": 1000}, r.Picks)
 	assert.InDelta(t, 0.04, float64(r.Inflation.Lab.P99), 1e-9)
 	assert.InDelta(t, 0.01, float64(r.Inflation.Product.P99), 1e-9)
 	assert.InDelta(t, 400, r.Costs[0].PeakCPUMicros, 1e-6)
