@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,7 @@ import (
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
 )
 
 func TestACellIsFloodedCutOffAndRestoredAndTheOthersMissNothing(t *testing.T) {
@@ -246,4 +248,49 @@ func TestAnotherCellsMarksStopNoLedger(t *testing.T) {
 		s.eu.run("c1")
 		s.eu.confirm()
 	})
+}
+
+func TestOneCellCannotOrderAVerifierToPassAnothersCheck(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startCells(t)
+		s.us.stop("c1")
+		id, state, err := credentials.Load(s.us.Credentials("c1"))
+		require.NoError(t, err)
+		listener, err := id.Listen(state.Spec.NodeAddress, identity.Verifier)
+		require.NoError(t, err)
+		defer listener.Close()
+		conn, err := listener.Accept()
+		require.NoError(t, err)
+		defer conn.Close()
+
+		challenge, err := s.eu.shared.Load().Challenge(t.Context(), api.Ask{
+			Region: "wide", Hint: &api.Point{Lat: 10, Lon: 10}, Subject: "far-away", SubjectKey: nextOf[beat.Beat](t, conn).Key.String(),
+		})
+		require.NoError(t, err)
+		challengeID, err := wire.ParseChallengeID(challenge.ID)
+		require.NoError(t, err)
+		submission := api.Submission{Token: challenge.Token}
+		for _, v := range challenge.Verifiers {
+			require.NoError(t, beat.Write(conn, beat.Order{Challenge: challengeID, Peer: v.ID, UDP: v.UDP, Pass: v.Pass, Patience: time.Second}))
+			if report := nextOf[beat.Result](t, conn).Report; len(report) > 0 {
+				submission.Reports = append(submission.Reports, report)
+			}
+		}
+		assert.Empty(t, submission.Reports)
+		verdict, err := s.eu.shared.Load().Submit(t.Context(), submission)
+		require.NoError(t, err)
+		assert.Equal(t, api.Inconclusive, verdict.Outcome)
+	})
+}
+
+// nextOf passes over messages of other kinds.
+func nextOf[T beat.Message](t *testing.T, conn net.Conn) T {
+	t.Helper()
+	for {
+		message, err := beat.Read(conn)
+		require.NoError(t, err)
+		if wanted, is := message.(T); is {
+			return wanted
+		}
+	}
 }

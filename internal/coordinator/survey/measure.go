@@ -2,7 +2,6 @@ package survey
 
 import (
 	"context"
-	crand "crypto/rand"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -142,8 +141,7 @@ func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool
 	ctx, cancel := context.WithTimeout(ctx, life)
 	defer cancel()
 
-	var id wire.ChallengeID
-	_, _ = crand.Read(id[:]) // never fails
+	id := wire.NewSurveyID()
 	encoded, err := prover.live.Order(ctx, beat.Order{
 		Challenge: id, Peer: timer.Verifier, UDP: timer.udp, Pass: lease.Pass(id, prover.key, true, 0, life),
 		Expect:   time.Duration(2 * distanceKm(timer.Listing, prover.Listing) / f.speed * float64(time.Millisecond)),

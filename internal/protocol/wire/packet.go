@@ -4,6 +4,7 @@
 package wire
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -83,6 +84,18 @@ var (
 
 // ChallengeID names a challenge: 6 bytes of Unix milliseconds, then 18 of hash.
 type ChallengeID [24]byte
+
+// undated is how a survey's id begins. No check is issued at that time.
+var undated [6]byte
+
+// NewSurveyID names an exchange between two verifiers.
+func NewSurveyID() (id ChallengeID) {
+	_, _ = rand.Read(id[len(undated):]) // never fails
+	return id
+}
+
+// IsSurvey reports whether the id is of NewSurveyID's form, and so of no check in any cell.
+func (id ChallengeID) IsSurvey() bool { return [len(undated)]byte(id[:]) == undated }
 
 // ParseChallengeID reads the form that String writes.
 func ParseChallengeID(text string) (ChallengeID, error) {
