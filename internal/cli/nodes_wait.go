@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regioncheck/api"
 	"regioncheck/client/operator"
 	"regioncheck/internal/base/sleep"
 )
@@ -25,14 +24,14 @@ func (a *app) nodesWaitCommand() *cobra.Command {
 			defer cancel()
 			problem := "no coordinator answers"
 			for ; ctx.Err() == nil; _ = sleep.For(ctx, time.Second) {
-				status, err := service.Status(ctx)
+				found, err := problems(ctx, service)
 				if ctx.Err() != nil || exitCode(err) == exitRetryLater {
 					continue
 				} else if err != nil {
 					return err
 				}
 				var known bool
-				if problem, known = problems(status)[args[0]]; !known {
+				if problem, known = found[args[0]]; !known {
 					return fmt.Errorf("the status has no node %.80q", args[0])
 				} else if problem == "" {
 					return a.say(cmd, args, "%s works.", args[0])
@@ -46,8 +45,21 @@ func (a *app) nodesWaitCommand() *cobra.Command {
 }
 
 // problems says why each node does not work. That is empty for one that does.
-func problems(s api.Status) map[string]string {
+func problems(ctx context.Context, service *operator.Client) (map[string]string, error) {
+	nodes, err := service.Nodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s, err := service.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
 	found := map[string]string{}
+	for _, n := range nodes {
+		if n.Spare { // The status leaves out one that answers.
+			found[n.Name] = ""
+		}
+	}
 	for _, r := range s.Replicas {
 		found[r.Name] = r.Problem
 	}
@@ -60,5 +72,5 @@ func problems(s api.Status) map[string]string {
 			found[v.Name] = ""
 		}
 	}
-	return found
+	return found, nil
 }

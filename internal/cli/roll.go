@@ -24,7 +24,7 @@ import (
 type rollResult struct {
 	roll.Plan
 	Restarted []string `json:"restarted"`
-	// Skipped were out of service at the start.
+	// Skipped were out of service at the start, or were drained by somebody else before their wave.
 	Skipped []string `json:"skipped"`
 }
 
@@ -37,8 +37,8 @@ func (a *app) verifiersRollCommand() *cobra.Command {
 is run for each of its verifiers, with the name in place of {}, and the wave is undrained once all have started again.
 The roll stops at the first wave that fails. Without a COMMAND it only shows the waves.
 
-Verifiers that are out of service are skipped. Those without which a region could confirm nobody are left, and the exit
-code is then 3. The API key needs only the scope drain.`,
+Verifiers that are out of service are skipped. Those without which a region could confirm nobody are left. The exit
+code is 3 if any is not restarted. The API key needs only the scope drain.`,
 		Example: "  regioncheck verifiers roll\n  regioncheck verifiers roll -- ssh {}.example.com sudo systemctl restart regioncheck-verifier",
 		RunE: a.withAllCells(func(cmd *cobra.Command, args []string, cells []*operator.Client) error {
 			var restart []string
@@ -61,10 +61,12 @@ code is then 3. The API key needs only the scope drain.`,
 						return fmt.Errorf("the roll stopped in wave %d: %w", i+1, err)
 					}
 				}
-				result.Restarted = walk.Restarted
+				result.Restarted = append([]string{}, walk.Restarted...) // Nil would show the plan as if it had been walked.
 				result.Left = append(result.Left, walk.Refused...)
+				result.Skipped = append(result.Skipped, walk.Skipped...)
 			}
-			return cmp.Or(a.print(cmd, result, result.write), noUnless(len(result.Left) == 0))
+			whole := len(result.Left) == 0 && (restart == nil || len(result.Skipped) == 0)
+			return cmp.Or(a.print(cmd, result, result.write), noUnless(whole))
 		}),
 	}
 	command.Flags().DurationVar(&timeout, "timeout", 5*time.Minute, "how long a wave may take to restart")
@@ -153,7 +155,7 @@ func runningFor(command []string) func(context.Context, string) error {
 
 func (r rollResult) write(w io.Writer) {
 	if r.Restarted != nil {
-		fmt.Fprintf(w, "Restarted %s.\n", strings.Join(r.Restarted, ", "))
+		fmt.Fprintf(w, "Restarted %s.\n", cmp.Or(strings.Join(r.Restarted, ", "), "none"))
 	} else {
 		fmt.Fprintln(w, "WAVE\tLOWERS A CONFIRMED SHARE BY OVER A TENTH\tVERIFIERS")
 		for i, wave := range r.Waves {

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -85,5 +87,40 @@ func TestAnAdminKeyThatExpiresIsNeverTheLast(t *testing.T) {
 		c.refused(1, "last admin key", "api-keys", "revoke", first.ID, "--api-key", brief)
 		time.Sleep(6 * time.Second)
 		c.refused(1, "expired", "status", "--api-key", brief)
+	})
+}
+
+func TestAJoinTokenEndsWithTheKeyThatMadeIt(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 4)
+		brief := c.must("api-keys", "create", "--scope", "admin", "--expires", time.Now().Add(5*time.Second).Format(time.RFC3339))
+		token := c.must("replica", "add", "late", "--spare", "--address", c.host()+":17400", "--api-key", brief)
+		time.Sleep(6 * time.Second)
+		c.refused(1, "expired", "join", c.Credentials("late"), "--token-file", c.file(token))
+	})
+}
+
+func TestUsageAndAClosureOutlastAnErasureAndARestore(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 4)
+		usage := func() []api.DayUsage { return decoded[[]api.DayUsage](c, "tenants", "usage", "--tenant", tenant) }
+		_, erased := c.confirm()
+		c.must("audit", "erase", "--subject", erased.Subject, "--tenant", tenant, "--yes")
+		backup := filepath.Join(c.Dir, "backup")
+		c.must("backup", backup, "--credentials", c.Credentials("l1"))
+		backedUp := usage()
+		require.Len(t, backedUp, 1)
+		assert.EqualValues(t, 1, backedUp[0].Outcomes[api.Confirmed])
+		c.confirm()
+		assert.NotEqual(t, backedUp, usage())
+		c.must("tenants", "close", tenant)
+
+		c.stop("l1")
+		require.NoError(t, os.RemoveAll(c.data("l1")))
+		c.must("restore", backup, "--credentials", c.Credentials("l1"), "--data", c.data("l1"), "--accept-loss")
+		c.run("l1")
+		c.awaitHealth()
+		assert.Equal(t, backedUp, usage())
+		c.refused(1, "is closed", "check", "wide", "--api-key", c.tenantKey)
 	})
 }

@@ -80,3 +80,25 @@ func TestStatusCountsTheFailuresThatTheClusterCanTake(t *testing.T) {
 		c.refused(3, "1 more of the replicas fail, and 0 more of the coordinators", "status")
 	})
 }
+
+func TestARollLeavesAnotherOperatorsDrainAlone(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		c.must("verifiers", "drain", "v1")
+		walk := c.walk(func(string) error { return errors.New("it must not be restarted") })
+		assert.NoError(t, walk.Roll(t.Context(), roll.Wave{Verifiers: []string{"v1"}}))
+		assert.Equal(t, []string{"v1"}, decoded[api.Status](c, "status").Draining())
+		c.refused(3, "skipped: v1", "verifiers", "roll", "v1", "--", "false", "{}")
+	})
+}
+
+func TestWaitingForASpare(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 4)
+		c.join("s1", c.must("replica", "add", "s1", "--spare", "--address", c.host()+":17400"))
+		c.must("nodes", "wait", "s1")
+		c.stop("s1")
+		c.refused(3, "gave up on s1", "nodes", "wait", "s1", "--timeout", "5s")
+		c.refused(1, `no node "typo"`, "nodes", "wait", "typo")
+	})
+}

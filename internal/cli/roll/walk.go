@@ -37,37 +37,56 @@ type Walk struct {
 	// Tell reports progress.
 	Tell func(format string, args ...any)
 
-	// Restarted and Refused grow as it goes. Refused are the verifiers that the service could not spare even alone.
-	Restarted, Refused []string
+	// These grow as it goes. Refused are the verifiers that the service could not spare even alone, and Skipped are
+	// those that somebody else has drained.
+	Restarted, Refused, Skipped []string
 }
 
 // A share is the part of a wave that one cell uses.
 type share struct {
 	Wave
 	cell *operator.Client
+	runs runs
 }
 
-func (w *Walk) shares(ctx context.Context, wave Wave) (shares []share, err error) {
+// shares also returns those of the wave that any cell is draining already.
+func (w *Walk) shares(ctx context.Context, wave Wave) (shares []share, draining []string, err error) {
 	for _, cell := range w.Cells {
 		status, err := cell.Status(ctx)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		own := slices.DeleteFunc(slices.Clone(wave.Verifiers), func(name string) bool {
-			return !slices.ContainsFunc(status.Verifiers, func(v api.VerifierStatus) bool { return v.Name == name })
-		})
-		if len(own) > 0 {
-			shares = append(shares, share{Wave{own, wave.Costly}, cell})
+		own := share{Wave{Costly: wave.Costly}, cell, runs{}}
+		own.runs.note(status)
+		for _, v := range status.Verifiers {
+			if !slices.Contains(wave.Verifiers, v.Name) {
+				continue
+			}
+			own.Verifiers = append(own.Verifiers, v.Name)
+			if v.Draining && !slices.Contains(draining, v.Name) {
+				draining = append(draining, v.Name)
+			}
+		}
+		if len(own.Verifiers) > 0 {
+			shares = append(shares, own)
 		}
 	}
-	return shares, nil
+	return shares, draining, nil
 }
 
 // Roll restarts one wave.
 func (w *Walk) Roll(ctx context.Context, wave Wave) error {
-	shares, err := w.shares(ctx, wave)
+	if len(wave.Verifiers) == 0 {
+		return nil
+	}
+	shares, draining, err := w.shares(ctx, wave)
 	if err != nil {
 		return err
+	}
+	if len(draining) > 0 {
+		w.Skipped = append(w.Skipped, draining...)
+		rest := slices.DeleteFunc(slices.Clone(wave.Verifiers), func(name string) bool { return slices.Contains(draining, name) })
+		return w.Roll(ctx, Wave{rest, wave.Costly})
 	}
 	safe, err := w.isSafe(ctx, shares)
 	switch half := len(wave.Verifiers) / 2; {
@@ -92,13 +111,19 @@ func (w *Walk) isSafe(ctx context.Context, shares []share) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		onlyDrops := len(impact.Reasons) == len(impact.Drops)
-		if accepted := impact.Safe || s.unavoidable() && onlyDrops; !accepted {
+		if !s.accepts(impact) {
 			w.Tell("Not safe to stop %s: %s.", strings.Join(s.Verifiers, ", "), strings.Join(impact.Reasons, "; "))
 			return false, nil
 		}
 	}
 	return true, nil
+}
+
+// accepts allows no harm but unavoidable drops in confirmed shares, and none of those to nothing.
+func (w Wave) accepts(impact api.Impact) bool {
+	onlyDrops := len(impact.Reasons) == len(impact.Drops)
+	endsARegion := slices.ContainsFunc(impact.Drops, func(drop api.Drop) bool { return drop.After == 0 })
+	return impact.Safe || w.unavoidable() && onlyDrops && !endsARegion
 }
 
 // unavoidable reports whether no smaller wave would cost a region less of its confirmed share.
@@ -136,14 +161,16 @@ func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) e
 	if err := sleep.For(ctx, api.ChallengeLife); err != nil {
 		return err
 	}
-	runs := map[string]bool{} // A verifier has a random one in each cell.
 	for _, s := range shares {
 		before, err := s.cell.Status(ctx)
 		if err != nil {
 			return err
 		}
-		for _, v := range before.Verifiers {
-			runs[v.Name+" "+v.Run] = true
+		s.runs.note(before)
+	}
+	for _, name := range wave.Verifiers {
+		if !slices.ContainsFunc(shares, func(s share) bool { return s.runs[name] != "" }) {
+			return fmt.Errorf("a restart of %s could not be seen: it is down, or the coordinators need an upgrade from 0.5.1 first", name)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
@@ -151,9 +178,8 @@ func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) e
 	if err := parallel.Try(len(wave.Verifiers), wave.Verifiers, func(_ int, name *string) error { return w.Restart(ctx, *name) }); err != nil {
 		return err
 	}
-	restarted := func(v api.VerifierStatus) bool { return v.Up && !runs[v.Name+" "+v.Run] }
 	for _, s := range shares {
-		if err := await(ctx, s.cell, s.Wave, "seen to start again", restarted); err != nil {
+		if err := await(ctx, s.cell, s.Wave, "seen to start again", s.runs.isBack); err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,7 @@ type token struct {
 	Was   *api.NodeSpec `json:"was,omitzero"`
 }
 
-// Invite makes a join token.
+// Invite makes a join token, which ends no later than the API key that asks for it.
 func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 	life := cmp.Or(time.Duration(invitation.LifeSeconds)*time.Second, api.DefaultJoinLife)
 	if life > api.MaxJoinLife {
@@ -44,6 +44,11 @@ func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 	t := token{
 		Spec: invitation.Node, Replace: invitation.Replace, Force: invitation.Force, Expires: tx.Now().Add(life).Truncate(time.Second),
 		Maker: tx.Actor().APIKey, Made: tx.Snapshot().Revision(),
+	}
+	for _, key := range catalog.APIKeys.All(tx.Snapshot(), t.Maker) {
+		if t.Maker != "" && !key.Expires.IsZero() && key.Expires.Before(t.Expires) {
+			t.Expires = key.Expires
+		}
 	}
 	old, err := t.predecessor(tx)
 	switch {
