@@ -16,7 +16,8 @@ trap 'rm -rf "$work"' EXIT
 CGO_ENABLED=0 GOOS=linux $go build -trimpath -o "$work/root/usr/bin/" ./cmd/regioncheck
 install -D -m 644 -t "$work/root/etc/ssl/certs" /etc/ssl/certs/ca-certificates.crt # for the archive's bucket
 install -D -m 644 -t "$work/root/usr/share/doc/regioncheck" LICENSE internal/draw/atlas/NOTICE
-tar -C "$work/root" --owner=0 --group=0 --sort=name -cf "$work/layer.tar" etc usr
+install -d -m 1777 "$work/root/tmp" # for the commands that open a backup
+tar -C "$work/root" --owner=0 --group=0 --sort=name -cf "$work/layer.tar" etc tmp usr
 
 image=$work/layout:$version
 umoci init --layout "$work/layout"

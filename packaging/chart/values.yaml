@@ -4,6 +4,8 @@ image: ""
 # The cluster's plan is a file of values: give it with --values. Its verifiers are left out.
 # Each node's zone must be the topology.kubernetes.io/zone of some machine.
 nodes: []
+# If the plan has cells, the one to install.
+cell: ""
 
 # Each node has its own Service, RELEASE-NAME. Verifiers must reach each coordinator's.
 ledger:

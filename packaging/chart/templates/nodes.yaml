@@ -1,7 +1,13 @@
 {{- /* Each node is a StatefulSet of its own, so none waits for another to be ready, and each stays in its zone. */}}
 {{- $image := required "set image to the one that you have pushed" .Values.image }}
-{{- if not .Values.nodes }}{{ fail "give the cluster's plan with --values" }}{{ end }}
-{{- range $node := .Values.nodes }}
+{{- $nodes := .Values.nodes }}
+{{- if or .Values.cells .Values.cell }}
+{{- $nodes = list }}
+{{- range .Values.cells }}{{ if eq .name (toString $.Values.cell) }}{{ $nodes = .nodes }}{{ end }}{{ end }}
+{{- if not $nodes }}{{ fail "set cell to the name of one of the plan's cells" }}{{ end }}
+{{- end }}
+{{- if not $nodes }}{{ fail "give the cluster's plan with --values" }}{{ end }}
+{{- range $node := $nodes }}
 {{- if ne .role "verifier" }}
 {{- $name := printf "%s-%s" $.Release.Name .name }}
 {{- $role := get $.Values .role }}
