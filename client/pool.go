@@ -19,8 +19,10 @@ const (
 	// failedFor is the least time that one which failed is tried only after the others.
 	failedFor = 500 * time.Millisecond
 
-	// Each coordinator is pinged every pingEvery while the client is in use, and every hastyPing while one is quiet.
+	// Each coordinator is pinged every pingEvery while the client is in use, and every hastyPing while it is quiet.
 	pingEvery, hastyPing = time.Second, 40 * time.Millisecond
+	// Until another has answered, each watch also pings so many more as witnesses. To ping all would flood a cluster that is slow.
+	witnesses = 2
 	// firstTrips are timed hastily too, as any one may have met a queue.
 	firstTrips = 4
 	// A coordinator that owes an answer is quiet after leastQuiet and two round trips with no word, and silent once
@@ -185,7 +187,8 @@ func (c *coordinator) noteTrip(trip time.Duration) {
 // watch ends the calls to coordinators that have fallen silent, and returns those to ping. A coordinator is silent only
 // if another has answered meanwhile, since it may be the client's own network that is slow.
 func (p *pool) watch(now time.Time) (ping []*coordinator) {
-	hasty := false
+	var hasty []*coordinator
+	unwitnessed := false
 	for _, c := range p.members {
 		patience := firstQuiet
 		if len(c.trips) > 0 && !p.sticky {
@@ -198,19 +201,33 @@ func (p *pool) watch(now time.Time) (ping []*coordinator) {
 		if len(c.owed) == 0 || now.Before(quietAt) {
 			continue
 		}
-		hasty = true
+		hasty = append(hasty, c)
+		witnessed := p.answeredAfter(quietAt, c)
+		unwitnessed = unwitnessed || !witnessed
 		// The wait is counted from a ping, which a stall of the client itself would have put off too.
 		unanswered := c.pinging && now.Sub(c.pingedAt) >= patience || c.down
-		if unanswered && p.answeredAfter(quietAt, c) {
+		if unanswered && witnessed {
 			c.leave(now.Add(failedFor))
 		}
+	}
+	if unwitnessed {
+		hasty = append(hasty, p.nextWitnesses(hasty, now)...)
 	}
 	for _, c := range p.members {
 		since := now.Sub(c.pingedAt)
 		unsure := !p.sticky && !c.down && len(c.trips) < firstTrips
-		if !c.pinging && ((hasty || unsure) && since >= hastyPing || c.down && since >= failedFor || !p.sticky && since >= pingEvery) {
+		if !c.pinging && ((slices.Contains(hasty, c) || unsure) && since >= hastyPing || c.down && since >= failedFor || !p.sticky && since >= pingEvery) {
 			c.pinging, c.pingedAt, ping = true, now, append(ping, c)
 		}
 	}
 	return ping
+}
+
+// nextWitnesses returns those, other than the quiet ones, that were pinged longest ago.
+func (p *pool) nextWitnesses(quiet []*coordinator, now time.Time) []*coordinator {
+	others := slices.DeleteFunc(slices.Clone(p.members), func(c *coordinator) bool {
+		return c.pinging || now.Sub(c.pingedAt) < hastyPing || slices.Contains(quiet, c)
+	})
+	slices.SortFunc(others, func(a, b *coordinator) int { return a.pingedAt.Compare(b.pingedAt) })
+	return others[:min(len(others), witnesses)]
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,4 +127,34 @@ func TestASilentCoordinatorIsLeftUntilItAnswersAgain(t *testing.T) {
 			assert.Equal(t, map[string]float64{"a": 3000}, shares(p, now))
 		}
 	}
+}
+
+func TestAQuietCoordinatorCostsFewPingsUnlessWitnessesAreHardToFind(t *testing.T) {
+	play := func(answers func(url string) bool) (pings int, leftAfter time.Duration) {
+		p := newPool(strings.Split("abcdefghijkl", ""), false)
+		for _, c := range p.members {
+			c.pingedAt = noon
+			for range firstTrips {
+				c.noteTrip(time.Millisecond)
+			}
+		}
+		call, end := context.WithCancelCause(t.Context())
+		p.members[0].owe(&end, noon)
+		for ; leftAfter < pingEvery && call.Err() == nil; leftAfter += watchEvery {
+			for _, pinged := range p.watch(noon.Add(leftAfter)) {
+				pings++
+				if answers(pinged.url) {
+					pinged.pinging = false
+					pinged.hear(true, noon.Add(leftAfter))
+				}
+			}
+		}
+		return pings, leftAfter
+	}
+	pings, leftAfter := play(func(string) bool { return true })
+	assert.LessOrEqual(t, pings, 36, "in a second in which the ledger is slow")
+	assert.Equal(t, pingEvery, leftAfter, "it is not left")
+
+	_, leftAfter = play(func(url string) bool { return url == "l" })
+	assert.LessOrEqual(t, leftAfter, 220*time.Millisecond, "all but one are cut off")
 }

@@ -19,6 +19,8 @@ const keptTrips = 16;
 /** One that owes an answer is pinged after this and two round trips with no word, or after the second if it is new. */
 const leastQuietMs = 60;
 const firstQuietMs = 500;
+/** So many others are pinged with it. To ping all would flood a cluster that is slow. */
+const witnesses = 2;
 /** One that answers pings, but no call for the first of these times, is tried only after the others for the second. */
 const [stuckAfterMs, stuckForMs] = [3000, 10_000];
 
@@ -84,7 +86,7 @@ export class Pool {
    * one has shed the call, only those that have shed nothing lately are left.
    */
   take(tried: Coordinator[], shed: boolean, avoid?: (c: Coordinator) => boolean): Coordinator | undefined {
-    this.#pingAll(pingEveryMs);
+    this.#pingAll();
     let left = prefer(this.members, (c) => !c.down).filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
     if (avoid) left = prefer(left, (c) => !avoid(c));
     // A random part of a backlog counts as distance, so the longer it is, the more calls are shared with farther ones.
@@ -109,7 +111,7 @@ export class Pool {
       await signal.sleep(patience());
       const quietAt = performance.now();
       while (coordinator.heardAt < since) {
-        this.#pingAll(0);
+        this.#pingWithWitnesses(coordinator);
         await signal.sleep(patience());
         if (coordinator.heardAt < since && answeredAfter(quietAt)) return;
       }
@@ -117,12 +119,19 @@ export class Pool {
     coordinator.fail(stuckForMs);
   }
 
-  #pingAll(olderThanMs: number): void {
+  #pingAll(): void {
     if (this.members.length === 1) return;
     for (const c of this.members) {
       const unsure = !c.down && c.trips.length < firstTrips;
-      if (!c.pinging && (unsure || performance.now() - c.pingedAt >= olderThanMs)) void this.#ping(c);
+      if (!c.pinging && (unsure || performance.now() - c.pingedAt >= pingEveryMs)) void this.#ping(c);
     }
+  }
+
+  /** The witnesses are those that were pinged longest ago. */
+  #pingWithWitnesses(quiet: Coordinator): void {
+    if (!quiet.pinging) void this.#ping(quiet);
+    const others = this.members.filter((c) => !c.pinging).sort((a, b) => a.pingedAt - b.pingedAt);
+    for (const witness of others.slice(0, witnesses)) void this.#ping(witness);
   }
 
   async #ping(coordinator: Coordinator): Promise<void> {
