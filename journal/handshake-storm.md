@@ -1,6 +1,6 @@
 # A whole cluster starting at once
 
-**The problem.** 400 verifiers and three coordinators that start together on three cores are not ready in 45 s. **They still are not.** The recovery no longer feeds on itself as it did, but that was not the only cause.
+**The problem.** 400 verifiers and three coordinators that start together on three cores were not ready in 45 s. The changes here did not cure that, and [later ones](fleet-cost.md) did.
 
 A verifier began a new TLS handshake every second while the earlier ones were unanswered, and threw each away after 3 s. It also closed a stream that had brought no call for 1.5 s, and so made a busy coordinator shake hands again.
 
