@@ -33,6 +33,8 @@ the reader on two cores that other work was also using:
 That is 2.1 to 2.9 times as fast. The three changes were not timed apart. **18,000 a second has not been shown.** A page's steps run one after another, so the next things to try are
 encoding a page on several cores, and decoding a record once for both the filter and the claims.
 
+[Bulk reads](bulk-reads.md) has what came of the first.
+
 ## Kafka
 
 Piping lines to a producer would save the cursor before the broker had them. So the command runs the producer once for each page, and saves the cursor when that has succeeded.

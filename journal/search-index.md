@@ -43,7 +43,9 @@ and were made at cluster version 1. Two thirds of the larger set were copied to 
 The cost is still linear, at two requests for each 1,024 packs. Ten years extrapolate to 720 requests in 13 rounds, and 40 MB.
 Nearly all of a purge's bytes are its listing of the bucket for strays. The first indexing ran at about 30 of these packs a second.
 
-## Not built
+## Sketched here, and later built in other ways
+
+See [groups of packs](pack-groups.md) and [complete extracts](complete-extracts.md).
 
 **A snapshot that does not grow as tenants times packs.** Give the index a third kind of key, for a tenant, whose entries carry its span in each pack. Once a segment is full, the snapshot keeps one
 list of spans for all its packs, and 50 bytes for each pack. With 10,000 tenants that is 360 lists of 230 KB, or 100 MB. The shared spans bound reads, purges and expiry, and a lookup gives the exact ones.

@@ -27,10 +27,11 @@ type pace struct {
 }
 
 // room takes bytes that are about to be sent, and returns how many earlier ones may still be unacknowledged.
-// That is enough for twice the rate of late, so a long route costs little.
+// That is enough for twice the rate of late, so a long route costs little. The sender sees an acknowledgement
+// up to paceEvery late, which on a short route is most of the round trip.
 func (p *pace) room(now time.Time, roundTrip time.Duration, bytes int) int {
 	p.rate, p.at = p.rate*math.Exp(-now.Sub(p.at).Seconds()/paceMemory.Seconds())+float64(bytes)/paceMemory.Seconds(), now
-	return leastInFlight + int(2*p.rate*p.roundTrip.Note(now, roundTrip).Seconds())
+	return leastInFlight + int(2*p.rate*(p.roundTrip.Note(now, roundTrip)+paceEvery).Seconds())
 }
 
 // WritePaced is Write for a large frame that must fill no queue on its way.
