@@ -4,3 +4,30 @@
 
 On one machine with 32 cores, `three-sites` fills the cores at about 4,000 checks a second. So nothing of this release has run at 18,000.
 What are the wait, the misses and each role's CPU at that rate, and which part is the first to be full? By the costs on one machine, the smallest cluster that can answer has 27 machines and 196 cores.
+
+## First runs
+
+8ca72114 and 0.5.1 ran **once each**, on the same machines and under the same lab. That finds limits, and settles no comparison.
+Four machines played the load, six ran a coordinator and twelve ran verifiers, with 8 cores each. Five ran a replica, with 4.
+A hop between machines adds 2 ms to a round trip, on top of the map's distance, and their tunnels use their cores. Hosts took 5 to 24% of the verifiers' busy time, and 47% of one replica's.
+No cheater passed, and every answer was checked.
+
+| `three-sites` at 18,075 a second | 0.5.1 | 8ca72114 | The same, with 1,000 verifiers |
+|---|---|---|---|
+| The wait at p50 and p99, ms | 110, 283 | 102, 237 | 240, 1,532 |
+| Missed in a million | 430 | 308 | 18,215 |
+| Confirmed, of the provable | 93.7% | 94.3% | 79.4% |
+| In the verifier that reported last, p50 and p99 | 8.7, 88 | 11.5, 74 | 37.5, 230 |
+| Submitting at p50 | 69.7 | 57.0 | 105 |
+| The roll call, mean | 35.5 | 15.5 | 20.6 |
+| Commit, mean | 14.9 | 18.8 | |
+| Waiting for a core to ask, judge and sign, and that work, mean | 8.5 | 11.4 | 55.8 |
+| CPU a check of coordinators, replicas and verifiers, µs | 538, 175, 1,391 | 606, 194, 1,352 | 992, 192, 1,800 |
+
+- **Every mark of the peak was missed.** The roll call gains 20 ms, and other stages give back 8 of them. The new run alone was being profiled.
+- Coordinators use more CPU than 0.5.1's, where the mark is 0.6 times. The profile is flat: checking reports' signatures takes 23%, issuing 15%, signing 11%, system calls 11% and the judge 8%.
+- Two coordinators took most of the load, at about 4 cores each, since clients keep to the nearest zone.
+- The refusals were all for full verifiers, in seconds when the lab's links were late too. Those machines had idle cores, so the hosts are the likely cause.
+- A thousand verifiers cost far more than 400, on the same twelve machines.
+
+`full-coordinators`, with one core for each coordinator and 18,000 asks a second, gave 7,386 verdicts a second with three and 12,992 with six. That is 1.76 times, where the mark is 1.8.
