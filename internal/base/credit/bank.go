@@ -124,6 +124,7 @@ func (b *Bank) resume(now time.Duration, first Claim) {
 	b.floor = cmp.Or(first.floor, b.Long)
 	b.steppedAt = now - b.Step
 	b.stood = 0
+	b.crept = 0
 	b.enter(now, open)
 	if first.limited {
 		b.enter(now, probing)
@@ -174,7 +175,7 @@ func (b *Bank) step(now, elapsed time.Duration) {
 	b.budget = b.budgetAt(now)
 }
 
-// together sums the claims' rates. Its waits are those that a third of the load stays within, so that one user's bad
+// together sums the claims' rates. Its waits are those that two fifths of the load stay within, so that one user's bad
 // route limits nobody else.
 func (b *Bank) together() (all Claim) {
 	claims := slices.SortedFunc(maps.Values(b.claims), func(x, y dated) int {
@@ -190,7 +191,7 @@ func (b *Bank) together() (all Claim) {
 	all.Wait = b.all.Wait // in case all are idle
 	quicker := 0.0
 	for _, c := range claims {
-		if c.Wait > 0 && quicker <= (all.Demand+all.Arrived)/3 {
+		if c.Wait > 0 && quicker <= 0.4*(all.Demand+all.Arrived) {
 			all.Wait, all.Backlog = c.Wait, c.Backlog
 			quicker += c.Demand + c.Arrived
 		}
@@ -226,7 +227,7 @@ func (b *Bank) overloaded() bool {
 	grows = grows || b.phase == probing && b.all.Demand > b.budget && b.queue() > 3*b.Short/2
 	// Asks that were refused during a stall have brought no work yet.
 	stalled := b.all.Demand > b.asks(carried) && b.queue() > LongestPause
-	return (rushed || probed) && grows || stalled || b.stood >= b.patience || b.all.Backlog > LongestBacklog
+	return (rushed || probed) && grows || stalled || b.crept > 3*b.Short || b.stood >= b.patience || b.all.Backlog > LongestBacklog
 }
 
 // drained reports whether the queue has gone, or the wait has held still for so long that it must be delay.
@@ -248,6 +249,7 @@ func (b *Bank) endDrain(now time.Duration) {
 	b.sure = b.high-b.floor < LongestBacklog && (b.sure || wasQueue && (b.from > 0 || now-b.beganAt > learningDelays*b.delay()))
 	b.floor = least
 	b.stood = 0
+	b.crept = 0
 	b.enter(now, probing)
 }
 

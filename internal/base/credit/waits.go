@@ -12,6 +12,8 @@ const goingAway = 1.2
 type waits struct {
 	// floor is the part that refusing does not remove, as far as is known, and usual the wait before any recent rise.
 	floor, usual time.Duration
+	// crept is how far usual has risen with the wait close ahead of it. A longer route leaves it far behind, and so adds little.
+	crept time.Duration
 	// It has risen so many times without a fall, last to risenTo.
 	rises   int
 	risenTo time.Duration
@@ -28,7 +30,11 @@ func (w *waits) follow(k Kind, all Claim, elapsed time.Duration) {
 		return
 	}
 	w.floor = min(w.floor, wait)
-	w.usual = min(wait, w.usual+elapsed/usualSlowness)
+	change := min(wait-w.usual, elapsed/usualSlowness)
+	w.usual += change
+	if wait-w.usual < 2*k.Short {
+		w.crept = max(w.crept+change, 0)
+	}
 	switch {
 	case wait <= w.usual+k.notch()/2 || wait < w.risenTo-max(k.notch(), (w.risenTo-w.usual)/4):
 		w.rises = 0

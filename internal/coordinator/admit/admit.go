@@ -194,7 +194,7 @@ func (c *Controller) limiterOf(verifier Verifier) *limiter {
 	l := c.verifiers[verifier]
 	if l == nil {
 		status, _ := verifier.Status()
-		l = newLimiter(VerifiersBusy, &stated{verifier: verifier, last: status}, beat.Interval)
+		l = newLimiter(VerifiersBusy, &stated{verifier: verifier, last: status}, beat.Interval/2)
 		l.grantedAt = c.now()
 		c.verifiers[verifier] = l
 	}

@@ -244,3 +244,12 @@ func TestAHerdThatFitsIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCoordinatorsHoldARushByThemselvesUntilAnUpgradeIsFinished(t *testing.T) {
+	s := sim{link: 4700, ungranted: true}
+	large, small := s.beside(surge(0.6*s.link, 3*s.link))
+	assert.Greater(t, large.worstSecond(9, 14), 0.85*s.link)
+	assert.Less(t, large.p99(6, 14), 300*ms)
+	assert.Greater(t, small.admittedShare(7, 20), 0.99)
+	assert.Equal(t, 1.0, large.admittedShare(17, 20))
+}

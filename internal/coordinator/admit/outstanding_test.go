@@ -86,3 +86,24 @@ func TestSavesThatTheLedgerWasMakingAlreadyAreNotTakenForATenants(t *testing.T) 
 	issue(c, now, "other", 1, int(lifeSeconds)+1)
 	assert.Less(t, issue(c, now, "slow", 10000, 10), leastOut+10*leastRush)
 }
+
+// A client hedges at most one ask in twenty, and drops the challenge that comes second.
+func TestAHedgedAsksLoserReleasesItsSaveWithinTwoSeconds(t *testing.T) {
+	c, now := stopped()
+	reserved := func() int {
+		c.out.advance(*now)
+		tab := c.out.tabs["hedges"]
+		return tab.issued - tab.submitted - tab.idle
+	}
+	for range 2100 {
+		Place(c, "hedges", []Verifier{})
+	}
+	for range 2000 {
+		c.Submitted("hedges", 0)
+	}
+	assert.Equal(t, 100, reserved())
+	*now += time.Second
+	reserved()
+	*now += time.Second
+	assert.Zero(t, reserved())
+}

@@ -55,7 +55,7 @@ func (s *stated) grant(now time.Duration, u use) (credit.Grant, bool) {
 		s.last = status
 		s.use = use{}
 	}
-	if now-s.boundAt >= credit.Life {
+	if now-s.boundAt >= retrySpread*time.Second { // Those who were refused have come back by then.
 		s.budget = 0
 	}
 	return credit.Grant{Budget: s.budget}, false
