@@ -49,7 +49,7 @@ const (
 	// The capacity follows a lower rate of service over so many feedback delays, so a short wait teaches little.
 	learningDelays = 3
 	// A budget that probes doubles in so many feedback delays, slowly at first. After a first queue it takes quickDoubling.
-	doubling, quickDoubling = 14, 4
+	doubling, quickDoubling = 17, 4
 	// It never passes so many times what has been served.
 	boldest = 1.25
 	// A budget is lifted once the demand has fitted in it for liftAfter. A marginal one does not count as fitting for waryFor.
@@ -235,7 +235,11 @@ func (b *Bank) drained(now time.Duration) bool {
 	if b.moved(b.Kind, b.all.Wait) {
 		b.movedAt = now
 	}
-	return b.all.Backlog < b.Short && (b.queue() <= b.notch() || now-b.movedAt > 2*b.delay()+b.queue())
+	patience := 2*b.delay() + b.queue()
+	if b.queue() < min((b.high-b.floor)/4, b.Long) { // Refusing has had its effect already.
+		patience = b.delay()
+	}
+	return b.all.Backlog < b.Short && (b.queue() <= b.notch() || now-b.movedAt > patience)
 }
 
 // endDrain learns what the drain has shown. Only a queue shows the capacity, and only a delay the floor.
@@ -261,11 +265,12 @@ func (b *Bank) budgetAt(now time.Duration) float64 {
 		return max(budget*(1-float64(b.all.Backlog)/float64(LongestBacklog)), min(budget, LeastBudget))
 	case probing:
 		delays := float64(now-b.beganAt) / float64(b.delay())
-		doublings := delays / quickDoubling
+		from, doublings := b.asks(b.from), delays/quickDoubling
 		if b.sure {
+			from *= mostShare
 			doublings = delays * delays / (doubling * doubling)
 		}
-		return min(max(mostShare*b.asks(b.from), LeastBudget)*math.Exp2(doublings), b.asks(boldest*b.capacity)+LeastBudget)
+		return min(max(from, LeastBudget)*math.Exp2(doublings), b.asks(boldest*b.capacity)+LeastBudget)
 	default:
 		return 0
 	}
