@@ -39,9 +39,6 @@ func (c *Client) Claim(claim credit.Claim) {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		if err == nil && r.Close() == nil && !sent.Before(all.grantFor) { // If not, the next will do.
-			c.outbox.mu.Lock()
-			c.outbox.window.Full = grant.Budget > 0
-			c.outbox.mu.Unlock()
 			all.grant = grant
 			all.grantFor = sent
 			all.grantedAt = time.Now()

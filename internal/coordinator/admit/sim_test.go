@@ -151,7 +151,7 @@ func (c *site) Claim(claim credit.Claim) {
 			return
 		}
 		grant := s.bank.Claim(s.now, uint64(slices.Index(s.sites, c)), claim)
-		s.cross(&c.down, s.distance/4, true, func() { c.granted, c.grantedAt, c.window.Full = grant, s.now, grant.Budget > 0 })
+		s.cross(&c.down, s.distance/4, true, func() { c.granted, c.grantedAt = grant, s.now })
 	})
 }
 

@@ -12,8 +12,6 @@ const (
 	// much from every coordinator at once, so on a thin link more would hold its heartbeats up.
 	least, extra = 16 << 10, 48 << 10
 	extraSpan    = 100 * time.Millisecond
-	// While the ledger is full it has only leastWhenFull.
-	leastWhenFull = 4 << 10
 	// kept is how much of the rate is remembered from one round to the next.
 	kept = 0.9
 	// The window grows by at most so many times what is answered. A leap would reach the link as one burst.
@@ -25,14 +23,7 @@ const (
 // A Window holds what the ledger has lately answered in one round trip and the slack. While the round trip is not
 // growing, the links have room, and it holds half a round trip more. If the round trip keeps growing, the window
 // shrinks, or a backlog would move into the network bit by bit. The zero value is ready.
-//
-// Following the round trip lets a queue stand on a link that stays full. So while the ledger is Full, the window is also
-// bounded by the route: the round trip of the last round that no queue of this client's can have lengthened.
 type Window struct {
-	// Full says that the ledger is limiting asks.
-	Full bool
-	route time.Duration
-
 	open, size, goal int     // bytes
 	rate             float64 // bytes a second
 	trend            trend
@@ -41,25 +32,16 @@ type Window struct {
 	// answer shows the route, even if the round began with a pause.
 	began                  time.Time
 	answers, saved         int
-	most int // bytes that were open
-	filled bool // it had no room left
 	fastest, before, total time.Duration
 }
 
 // Room is how many more bytes may be sent. One save may overdraw it.
 func (w *Window) Room() int {
-	if w.Full {
-		return leastWhenFull + w.size - w.open
-	}
 	return least + min(int(w.rate*extraSpan.Seconds()), extra) + w.size - w.open
 }
 
 // Take counts a request that is sent.
-func (w *Window) Take(bytes int) {
-	w.open += bytes
-	w.most = max(w.most, w.open)
-	w.filled = w.filled || w.Room() <= 0
-}
+func (w *Window) Take(bytes int) { w.open += bytes }
 
 // Drop ends a request that got no answer. The window starts small again, so that a new leader gets no burst.
 func (w *Window) Drop(bytes int) { w.open, w.size, w.goal = w.open-bytes, 0, 0 }
@@ -86,17 +68,8 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 	} else if rate = max(kept*w.rate, rate); w.trend.rises < mostRises && (w.fastest-w.before).Abs() < slack/4 {
 		span += w.fastest
 	}
-	if w.route == 0 || w.fastest < w.route || w.most > 0 && (!w.filled || w.most <= 2*leastWhenFull) {
-		w.route = w.fastest
-	}
-	if bound := 2*w.route + slack; w.Full {
-		span = min(span, bound)
-		if w.fastest > 2*bound { // Either a deep queue or a longer route. A round with next to nothing in it shows which.
-			span = 0
-		}
-	}
 	goal := int(rate * span.Seconds())
-	*w = Window{Full: w.Full, route: w.route, open: w.open, size: min(w.size+growth*bytes, goal), goal: goal, rate: rate, trend: w.trend, began: now, before: w.fastest}
+	*w = Window{open: w.open, size: min(w.size+growth*bytes, goal), goal: goal, rate: rate, trend: w.trend, began: now, before: w.fastest}
 }
 
 // A trend tells a full link from a longer route. A route raises the round trip once, and a full link as often as the window grows.
