@@ -305,3 +305,14 @@ func TestAVerifiersHiccupIsNotTakenForItsCapacity(t *testing.T) {
 		assert.Equal(t, limited, refused > 0, "it turns provers away for %v, and %d asks are refused", lasts, refused)
 	}
 }
+
+func TestOneSlowBeatThatTellsOfAHiccupSetsNoBudget(t *testing.T) {
+	c, now := stopped()
+	one := models(1, 1)
+	for beats := range uint64(10) {
+		*now += 350 * ms
+		one[0].heard = beat.Status{Clock: *now, Exchanges: 100 * beats, Refused: beats / 9 * 20, Busy: 0.1}
+		Place(c, "northline", one)
+	}
+	assert.Zero(t, c.Load(VerifiersBusy).Budget)
+}

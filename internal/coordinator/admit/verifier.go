@@ -75,7 +75,7 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 		s.wellAt = now
 		s.capacity = capacity
 	}
-	lately := now-s.wellAt <= longestHiccup
+	lately := now-s.wellAt <= max(longestHiccup, span+beat.Interval) // One that has little to do beats seldom.
 	switch {
 	case !turnsAway && s.budget == 0:
 		return
