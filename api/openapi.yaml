@@ -13,6 +13,7 @@ info:
     Retry-After. After a 503 a change may have been saved. To make a change safe to repeat, send it with
     the header `Idempotency-Key` and a random value: a repeat changes nothing, and gets the first answer.
     It gets `conflict` if that answer was over 64 KiB, or was about servers of which one has since been erased.
+    An erasure, a hold or a revocation takes effect at once, but gets 503 until any archive has it too.
 
     **Size.** `x-max-bytes` is the limit on each body, and headers are limited to about 16 KiB. A body
     must arrive within 5 s. An upload, which is a body whose limit is over 2 MiB, has 90 s. A
@@ -2760,7 +2761,7 @@ components:
         verdicts: {type: integer, format: int64, minimum: 0, description: How many it redacted.}
         kept: {type: integer, format: int64, minimum: 0, description: How many of the subject's were below the least age.}
         at_least: {type: boolean, description: The count did not reach the oldest verdict. The erasure does.}
-        purged: {type: boolean, description: Every replica has taken the data off its disk and out of the archive. It is false while one does not answer.}
+        purged: {type: boolean, description: Every replica has taken the data off its disk and out of the archive and its backup. It is false while one does not answer or none leads.}
     NewHold:
       description: Asks to keep a subject from being erased.
       type: object

@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
@@ -67,6 +68,9 @@ func serveReplica(ctx context.Context, o options, name string, addrs []string) e
 	bucket, err := archive.New(os.Getenv("TEST_ARCHIVE"))
 	if err != nil {
 		return err
+	}
+	if bucket != nil { // Backups, slices and the search index need it.
+		id.Version.Hear(version.Newest)
 	}
 	cfg := replica.Config{
 		Identity: id, Dir: filepath.Join(dir, name), Credentials: filepath.Join(dir, name),
