@@ -18,7 +18,8 @@ func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, lo
 		return given
 	}
 	near := p.nearEnough(given)
-	others, asGood := p.among(given, hint, policy, load, func(i int) bool { return !suspect(i) && near(i) })
+	// Suspects change by the second, and a large fleet has many metros so small that all their members are.
+	others, asGood := p.among(given, hint, policy, load, func(i int) bool { return !suspect(i) && near(i) }, false)
 	switch {
 	case others == nil:
 		return given

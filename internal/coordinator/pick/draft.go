@@ -15,6 +15,7 @@ type draft struct {
 	quorum   int // how many reports must count
 	load     Load
 	prepared []int // verifiers that the prover has connected to; reset leaves them
+	planLoad Load  // if set, it chooses the plan in place of load; reset leaves it
 	salt     uint64
 	busiest  float32 // of the verifiers that it has priced
 	passed   passedOver
@@ -40,7 +41,7 @@ func quorumOf(policy api.Policy) int { return max(policy.MinVerifiers, api.MinVe
 func (d *draft) reset(policy api.Policy, load Load) {
 	*d = draft{
 		Picker: d.Picker, needs: needsOf(policy), quorum: quorumOf(policy), load: load, prepared: d.prepared, busiest: 1e-6, salt: d.random(),
-		metroKm: d.metroKm[:0], threats: d.threats[:0], trial: d.trial, promises: d.promises, urgency: 1,
+		metroKm: d.metroKm[:0], threats: d.threats[:0], trial: d.trial, promises: d.promises, planLoad: d.planLoad, urgency: 1,
 		set: set{chosen: d.chosen[:0], holds: d.holds[:0], farthestKm: freeKm},
 	}
 }
@@ -99,8 +100,12 @@ func (d *draft) usable(v *member) bool {
 }
 
 func (d *draft) isUp(m *metro) bool {
+	load := d.load
+	if d.planLoad != nil {
+		load = d.planLoad
+	}
 	for i := range m.members {
-		if d.usable(&m.members[i]) {
+		if _, usable := load(m.members[i].index); usable {
 			return true
 		}
 	}

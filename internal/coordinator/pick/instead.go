@@ -14,19 +14,28 @@ const asWell = 1
 // Instead returns a set of verifiers that have room, if one would confirm the prover as well as the given set. Otherwise it
 // returns nil: a refusal can be tried again, but a verdict cannot.
 func (p *Picker) Instead(given []Choice, hint *geo.Point, policy api.Policy, load Load, hasRoom func(i int) bool) []Choice {
-	if choices, asGood := p.among(given, hint, policy, load, hasRoom); asGood {
+	if choices, asGood := p.among(given, hint, policy, load, hasRoom, true); asGood {
 		return choices
 	}
 	return nil
 }
 
 // among returns the best set of the allowed verifiers, or nil if they have none. It also compares that with the given set.
-func (p *Picker) among(given []Choice, hint *geo.Point, policy api.Policy, load Load, allowed func(i int) bool) (choices []Choice, asGood bool) {
+// With replan, a metro that has none allowed gets a plan without it, which takes up to a tenth of a second the first time.
+func (p *Picker) among(
+	given []Choice, hint *geo.Point, policy api.Policy, load Load, allowed func(i int) bool, replan bool,
+) (choices []Choice, asGood bool) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
 	narrowed := func(i int) (float64, bool) {
-		busy, usable := load(i)
-		return busy, usable && allowed(i)
+		if !allowed(i) {
+			return 0, false
+		}
+		return load(i)
+	}
+	if !replan {
+		d.planLoad = load
+		defer func() { d.planLoad = nil }()
 	}
 	if d.assemble(hint, policy, narrowed) != nil || !d.canAnchor() {
 		return nil, false
