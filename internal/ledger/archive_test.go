@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -204,4 +205,32 @@ func testReadsEndWhenTheirCallersLeaveAndHoldUpNoOtherTenant(t *testing.T) {
 	archive.Fault.Store(nil)
 	require.Equal(t, []ledger.Saved{old}, audit(t, c))
 	require.NotContains(t, cluster.Nodes[0].Log(), "level=ERROR")
+}
+
+// A coordinator has up to 64 look-ups under way, and gives each 1.5 s. If they queued for nearly that long, all would be given up.
+func TestACoordinatorsLookUpsInASlowArchiveEndInTime(t *testing.T) {
+	simtest.Test(t, testACoordinatorsLookUpsInASlowArchiveEndInTime)
+}
+
+func testACoordinatorsLookUpsInASlowArchiveEndInTime(t *testing.T) {
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 1, archive)
+	c := cluster.Client()
+	old := save(t, c, proposal(c, "north", "ann"))
+	outgrow(t, cluster)
+	awaitSnapshots(cluster, allArchived)
+	archive.Fault.Store(new(func(ctx context.Context) error { return sleep.For(ctx, 25*time.Millisecond) }))
+	var answered atomic.Int64
+	var callers sync.WaitGroup
+	for range 64 {
+		callers.Go(func() {
+			for range 5 {
+				if _, found, _ := c.Find(within(t, 1500*time.Millisecond), old.ID); found {
+					answered.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	require.EqualValues(t, 64*5, answered.Load())
 }

@@ -14,6 +14,9 @@ import (
 const (
 	// maxPages bounds the large replies that one connection's readers of a lane take at once.
 	maxPages = 4
+	// maxLookups is the same for look-ups in packs, which mostly wait for the archive. A coordinator's 64 must all have
+	// their turn well within its patience, or each turn goes to one that is about to be given up.
+	maxLookups = 16
 	// pageWait keeps reads from piling up to maxRequests behind a few that wait for the archive.
 	pageWait = 9 * time.Second
 )
@@ -48,7 +51,11 @@ var errNoPage = errors.New("the ledger is busy with other reads, which may be wa
 
 // holdPage waits for room for a large reply. It is given back by dropPage, or once the reply is sent.
 func (c *call) holdPage(in lane) error {
-	known, _ := c.lanes.LoadOrStore(in, semaphore.NewWeighted(maxPages))
+	places := int64(maxPages)
+	if in == lookupLane {
+		places = maxLookups
+	}
+	known, _ := c.lanes.LoadOrStore(in, semaphore.NewWeighted(places))
 	pages, _ := known.(*semaphore.Weighted)
 	ctx, cancel := context.WithTimeout(c.ctx, pageWait)
 	defer cancel()
