@@ -1,11 +1,11 @@
 # What a check costs, by each way in
 
-The marks were 0.75 times the coordinators' CPU of 0.5.1 in `gameday --scale 0.3`, and 400 µs a check for coordinators and replicas in the herd. **Neither is met.**
+The marks were 0.75 times the coordinators' CPU of 0.5.1 in `gameday --scale 0.3`, and 400 µs a check for coordinators and replicas in the herd. **The first is missed. The herd was not run, but a coordinator alone takes more than the second.**
 One run on 32 cores gave 965 µs, where 0.5.1 had taken 1,016 on another day. Replicas took 376 µs, against 332. At 9,000 checks a second on a machine of its own, a coordinator takes about 450 µs.
 
 ## Method
 
-The benchmark is [that of the loops](loops.md#how-it-was-measured), as commit b90d3c3d has it. One real coordinator has two cores. The load, one replica and 400 verifiers share two more, so those verifiers were built to report no stalls.
+The benchmark is [that of the loops](loops.md#how-it-was-measured), as commit 8db4ad67 has it. One real coordinator has two cores. The load, one replica and 400 verifiers share two more, so those verifiers were built to report no stalls.
 It judges a sample of the answers again. The machine was busy, and totals moved by 5 to 10% between runs. So small gains are read from shares of `perf` profiles.
 
     coordbench run --program regioncheck --cpus 0-1/2-3/2-3 --rate 1500 --rounds 1 --seconds 6 --warm 40000 --clients 1
