@@ -20,4 +20,4 @@ Both were kept. Attempts at the TCP connection still overlap, since they cost th
   So the likely limit is now the cost of heartbeats, route tests and each verifier's watch for stalls. That has not been profiled.
 - The patience first grew only if the stream's read had timed out. The beats' write has the same deadline, and closes the connection first about as often. It now goes by the time since the last call. The table has the first form.
 
-**Not tried:** resuming TLS. It would save the certificates' signatures but not the key exchange, and tickets would have to outlast a coordinator's restart and honour revocations.
+**Not tried then:** resuming TLS. It would save the certificates' signatures but not the key exchange, and tickets would have to outlast a coordinator's restart and honour revocations.
