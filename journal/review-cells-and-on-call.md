@@ -60,3 +60,7 @@ So the test fits the promise as it is written, and shows nothing about a flood t
 - Usage lacks verdicts that expired before they were first counted, dates them by the ledger's clock even if that was wrong, and cannot count past a pack that it cannot read.
 - A drain key can waive the test of confirmed shares, as a roll does. It cannot waive that of coverage.
 - A drain that another operator makes during a verifier's own wave is undone with the roll's.
+
+## Afterwards
+
+The first cure for a stolen cell's orders took ids dated 0, and so had to wait for version 2. The rule is now that a survey's id is dated after 2109. It holds at version 1 too, where it costs one survey exchange in 64.

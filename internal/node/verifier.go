@@ -17,7 +17,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/beat"
@@ -95,14 +94,11 @@ func (n *node) serveCell(ctx context.Context, v *verifier.Verifier, metrics prom
 	return nil
 }
 
-// surveysOnly waits for version 2, since the surveys of 0.5.1 have random ids.
-var surveysOnly = version.Since(version.V2, "verifiers that refuse to be the prover of a check")
-
 // obeying returns what carries out a cell's orders. One with the id and pass of another cell's check would have that
 // confirmed at this verifier's place.
-func (n *node) obeying(cell *verifier.Cell) func(context.Context, beat.Order) []byte {
+func obeying(cell *verifier.Cell) func(context.Context, beat.Order) []byte {
 	return func(ctx context.Context, order beat.Order) []byte {
-		if surveysOnly.On(n.id.Version.Active()) && !order.Challenge.IsSurvey() {
+		if !order.Challenge.IsSurvey() {
 			return nil
 		}
 		return cell.Probe(ctx, order)
@@ -120,7 +116,7 @@ func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credenti
 		return background(ctx, func(ctx context.Context) {
 			beat.Send(ctx, beat.Config{
 				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Urgent: cell.Stalled(),
-				Probe: n.obeying(cell), Notes: notes, Log: n.Log,
+				Probe: obeying(cell), Notes: notes, Log: n.Log,
 			})
 		})
 	}

@@ -85,17 +85,19 @@ var (
 // ChallengeID names a challenge: 6 bytes of Unix milliseconds, then 18 of hash.
 type ChallengeID [24]byte
 
-// undated is how a survey's id begins. No check is issued at that time.
-var undated [6]byte
+// year2109 is the first byte of an id of that year. No check's is as high.
+const year2109 = 4
 
 // NewSurveyID names an exchange between two verifiers.
 func NewSurveyID() (id ChallengeID) {
-	_, _ = rand.Read(id[len(undated):]) // never fails
+	_, _ = rand.Read(id[:]) // never fails
+	id[0] = max(id[0], year2109)
 	return id
 }
 
-// IsSurvey reports whether the id is of NewSurveyID's form, and so of no check in any cell.
-func (id ChallengeID) IsSurvey() bool { return [len(undated)]byte(id[:]) == undated }
+// IsSurvey reports whether the id is of no check, in any cell. Release 0.5.1 draws its surveys' ids wholly at random,
+// so one in 64 of those fails this, like an exchange that is lost.
+func (id ChallengeID) IsSurvey() bool { return id[0] >= year2109 }
 
 // ParseChallengeID reads the form that String writes.
 func ParseChallengeID(text string) (ChallengeID, error) {
