@@ -1,13 +1,64 @@
-# Credits from the leader: built, and not kept
+# Credits from the leader
 
-The limiter of [onset.md](onset.md) stays. Commit e479e217 has the design below, untuned. Two small parts of it were kept.
+The second design is in use, in `internal/base/credit`. Commit 10015333 has the limiter of [onset.md](onset.md) that it replaced, and e479e217 the first design.
+One developer (a model) built each.
 
 ## The problem
 
-Admission infers overload from waits that come seconds later. It [collapses when the capacity falls](bugs/capacity-falls.md), [floods after a start in a rush](bugs/start-in-a-rush.md),
-[refuses slow provers that would fit](bugs/unsubmitted-refusals.md), and [fails on 13 seeds of 100](bugs/admission-other-seeds.md). All four are still open.
+Each coordinator inferred overload by itself, from waits that come seconds later. That [flooded the ledger after a start in a rush](bugs/start-in-a-rush.md), which is fixed.
+Three cases are still open: [a fall in the capacity](bugs/capacity-falls.md), [slow provers that would fit](bugs/unsubmitted-refusals.md) and [other seeds](bugs/admission-other-seeds.md).
 
-## The design
+## The second design
+
+The first fell because a window at the leader needed to know the route's delay. The second has no such window. It moves only the decision to the leader, and leaves saves to the clients' windows.
+
+| Part | What it does |
+|---|---|
+| Claims and grants | Every 50 ms a coordinator tells its demand, rates and wait, and gets a max-min share. An idle one claims too, so it has a grant before its first ask |
+| A bank with three phases | Open, draining and probing. Only a queue that refusing removed lowers the capacity, and only a wait that stayed raises the floor |
+| A new leader | It starts from the capacity, the floor and the limit in the first claim |
+| One bad route | The bank goes by the wait of the quickest two fifths of the load. A coordinator that waits far longer follows its own bank, as all do under cluster version 1 |
+| Modest tenants | They are spared the cut that works off another's queue |
+| Cores | The same bank, with one user |
+| Verifiers | No search: each coordinator scales its load to the capacity that the beats state |
+| Reservations | As before, counted by the second at each coordinator. A hedged ask's loser is released within 2 s of its second's last submission, with no message |
+
+The bank has 20 changing fields, a coordinator's claim 7 more and a verifier's budget 8. The limiter had about 45 in one type.
+
+### Results
+
+Real processes, on a shared host whose load average was 45 to 270. Except for the drill, each cell is one run, and the two builds also differ by other work of that day.
+
+| | The limiter | Credits |
+|---|---|---|
+| The drill `rush` | Failed 1 in 8 to 1 in 2 | Passed 6 of 6 in a row. Worst second 457 to 544 verdicts, p99 138 to 258 ms |
+| `thin-ledger` at a quarter, on 29 Mbit/s: verdicts a second, and p99 of a submission | 717, 199 ms | 701, 136 ms |
+| `stampede` at a twentieth, on that link, with six coordinators and one region | 708, 1,365 ms. Worst second 417 | 650, 253 ms. Worst second 535 |
+| `long-links` at a quarter: asks refused, of 66,718 | 0 | 3, for a verifier |
+| Links fall from 1,000 saves a second to 200: p99, and new leaders | 15.5 s, 4 | 18.6 s, 3. An earlier build: 18.8 s, 8 |
+| A rush of slow provers: challenges with no verdict, and new leaders | 12,632, 8; 11,048, 2, on an earlier day | 10,816, 3 |
+
+After that run of `long-links`, a verifier that beats seldom was given one beat's grace. `overload` was played only in the simulation, where both pass.
+There a herd at a fifth of its size has no refusal, through a change of leader and a stall of the cores. It was not played on real processes.
+
+### What failed on the way
+
+| Guess | What happened |
+|---|---|
+| Fewer look-ups and a longer wait for replies would cure the drill with the old limiter | It failed 2 of 2. A repeat's reply was to be left out if it was equal, and almost none is: each record has a random tag. Replies now leave out equal ends. That was not measured alone |
+| Asks over arrivals gives the asks for each save | A bug made saves fail and return, the ratio fell to 0.2, and the budget followed it. For the ledger it is now at least 1 |
+| A leader that wakes hears of the stall in the first claims | It first reads old ones from its sockets, and stayed open for 2 s, which failed the drill. Claims now weigh by demand, and a coordinator keeps its own limit for 400 ms after a stall |
+| A drain may learn the capacity as it goes | When a route grew in a rush, it learned its own cut: 2,500 of 4,700 |
+| While the ledger is full, the client's window can be bounded by the route (commit 6fbc9733) | The fall to 200 had a p99 of 13.4 s, and 6 s without verdicts in place of 11 to 16. But a route that grew in a rush then halved the simulation's verdicts for seconds. Not kept |
+
+### What is left
+
+Heartbeats still queue behind saves. After a fall, the first election comes within 0.4 s, long before any refusal can help. In the run with a bounded window, 8 kB of saves were then open for 2 s,
+so the queue is between the replicas: probably entries that a new leader sends again, and a follower that catches up. Bound those next. The rehearsal below is still the only idea for slow provers.
+
+## The first design
+
+### Its parts
 
 | Part | What it did |
 |---|---|
@@ -20,7 +71,7 @@ Admission infers overload from waits that come seconds later. It [collapses when
 | A second link between replicas | It carried heartbeats and votes |
 | Under cluster version 1 | Each coordinator ran the same window and budget by itself |
 
-## Results
+### Results
 
 One developer (a model) made these runs, two or three at a time on four cores. The host was oversubscribed, with a load average of 170 to 260 when it was read, and the old and new runs were not taken in turn.
 They show that the credits were not ready. They cannot rank the designs.
@@ -36,7 +87,7 @@ They show that the credits were not ready. They cannot rank the designs.
 In the simulation, on one seed, the credits passed every test of verifiers. They refused nothing of a rise from 5,000 to 60,000 a second through a change of leader, nor of a sudden 18,000 slow provers a second, of which the limiter admits 59%.
 Thirteen tests still failed. A route that grew by 110 ms at each hop had 4% refused, and the fallback for version 1 caused 25 elections.
 
-## Why it failed
+### Why it failed
 
 **The wrong guess was that an entry with nothing ahead of it measures the delay.** It measures any pause that it meets too. A log of the leader's window showed this twice:
 
@@ -50,14 +101,14 @@ By reading, and not traced: the window covers only what a majority has yet to wr
 
 The second link did not end the elections. Its packets wait in the same full buffer, and placement also moves the lead away from a leader whose link is full.
 
-## What to try next
+### What was to be tried next
 
 - Raise the delay only when two measurements in a row agree, and measure again soon after any rise.
 - Take back a growth of the window that brought no more throughput.
 - Count look-ups and catching up in the window.
 - Try the rehearsal with the present limiter, as its bound on unsubmitted challenges. It is the only idea so far that tells a ledger with room from one without before slow provers submit. In the simulation it read a quarter too high.
 
-## What was kept
+### What was kept
 
 | Change | Gain by itself, in fake time |
 |---|---|

@@ -20,4 +20,14 @@ A wait that creeps is limited, a drain that other coordinators absorb is deepene
 
 **Cost.** On a long route a stall is refused up to 250 ms later, and a rush after three round trips, where it was 100 ms.
 
+**With [credits](../credits.md),** 14 of the same hundred seeds fail, with no limit changed. That count leaves out the seven slowest tests and five of the six cases of `TestDelayIsNotLoad`, which were played on one to five seeds.
+
+| Test | Fails, of 100 | How |
+|---|---|---|
+| `TestARushCostsOnlyRefusals` | 7 | An election in four, and in three a p99 of up to 243 ms, for 230 |
+| `TestTooManyServersToServeAtOnceAreSpreadOut` | 4 | Down to 94.5% are served, for 95% |
+| `TestAWanderingCapacityIsFollowedWithoutSwinging` | 3 | Down to 87.7%, for 90% |
+| `TestAFloodFromIdleIsHeldWithinASecond` | 1 | 5.06% are turned away, for 5% |
+| `TestTwoFloodsShareAlike` | 1 | They differ by 12%, for 10% |
+
 **Test.** `lab/known/admission-other-seeds.sh` is expected to fail.

@@ -32,4 +32,6 @@ Neither was kept. The last holds here, but refuses asks for a pause or a longer 
 - Every caller that was told to come back needs a look-up, whose reply shares the full link, and which admission does not see.
 - A link that slows is spread over eight connections, as if its route had grown.
 
+**With [credits](../credits.md)** it is no better. A request that has been sent is now awaited for 10 s, and repeats cost less, but the lead still moves. That entry says what to try next.
+
 **Test.** `lab/known/capacity-falls.sh` is expected to fail.

@@ -1,6 +1,6 @@
 # A coordinator that starts in a rush can admit too much
 
-**Found by** a developer (a model), when the drill `rush` failed in CI. **Open.** 0.5.1 has it too.
+**Found by** a developer (a model), when the drill `rush` failed in CI. **Fixed** by [credits from the leader](../credits.md): see the end. 0.5.1 has it.
 
 **How it shows.** On links that carry about 600 saves a second, verdicts fall to a fraction of that, or to none, for up to seven seconds. The other tenant loses its share, and once the lead moved.
 No verdict was wrong or lost. Go by the drill, which fails now and then:
@@ -65,3 +65,23 @@ All but the first run of b1a95883 had one line added, which logged each change o
 **A lead, not tried.** On the full link the leader does fall silent for 200 ms. In the run with a worst second of 84, coordinators took a relay and left it 11 times in three seconds.
 By reading, each change abandons the requests that are out and sends them again, while their replies still take the link. A run that passed had 13 such relays too, but later and over 17 s.
 Try letting those requests finish when the leader is the same.
+
+## The cause, and the fix
+
+Another developer (a model) logged each coordinator's state four times a second.
+
+1. The new coordinator admitted about 1,700 checks a second for over a second. Their submissions went to all three.
+2. Once saves waited 1.5 s, callers submitted again at the other coordinators. For four seconds the three had 600 saves a second answered, while the ledger gained about 200. Each repeat's reply, and each look-up, carried a whole record over the leader's link.
+3. The other two coordinators saw many saves for each of their own asks, and cut their budgets to 12 to 20 a second, where 230 fitted. That refused the other tenant.
+
+The relay was a consequence. It did flap in one failed run, once replies had filled the link, but another failed with no relay in the two logs that were read. It was not changed.
+
+Now the leader's grant limits a coordinator from its first ask, a modest tenant is spared the cut, and repeats cost less.
+
+| Build | Runs | Verdicts in the worst second |
+|---|---|---|
+| As first landed | 3 of 3 passed | 265 to 518 |
+| The same, while the whole repository was compiled on its four cores, and asks took 3 s at p99 | 1 failed | 31 |
+| After the last change to the bank, on any free cores | 6 of 6 passed, in a row | 457 to 544 |
+
+**Tests.** `TestACoordinatorThatStartsInARushHasABudgetBeforeAnyLoad`, `TestTheEndOfAStallLetsNoRushIn` and the drill, which is unchanged.
