@@ -26,10 +26,14 @@ It leaves out the tenants' trees, which add about 1 kB each.
 
 | Tenants | File | Heap, once read |
 |---|---|---|
-@TEN@
+| 1 | 30 MB | 52 MB |
+| 250 | 52 MB | 89 MB |
+| 10,000 | 55 MB | 94 MB |
 
 With four spans for each pack, 10,000 tenants took 76 MB and 125 MB. A replica holds two copies while it packs, and lets its heap triple, so that could have passed the mark of 500 MB. No replica was run at this size.
-@REPRO@
+
+On a real replica with 250 tenants and tiny packs, the script that found the problem gave 1,003 bytes a pack over 11 packs, which misses its mark of 1,000. It was run once.
+A longer copy of it gave 48,372, 61,540, 53,053 and 62,087 bytes at 5, 21, 36 and 66 packs, or 225 a pack. The last three had one list of spans, so I take what moves to be the ends of the tenants' trees.
 
 ## What I got wrong at first
 

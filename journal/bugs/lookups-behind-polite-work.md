@@ -2,7 +2,7 @@
 
 **How it showed.** With an archive and starved cores, repeated submissions of old challenges got retry-later for minutes.
 
-**A cause.** A priority inversion. Packing and indexing give way to all other work every 64 verdicts, but did so while they held one of the spare cores' turns. A replica with under four cores has only one.
+**The first cause.** A priority inversion. Packing and indexing give way to all other work every 64 verdicts, but did so while they held one of the spare cores' turns. A replica with under four cores has only one.
 On a crowded core each yield costs a round of the scheduler, so a block of 3 ms held the turn for over 100 ms, and one look-up ran for each block. Only a ledger with an archive is indexed.
 
 One store on one core beside four busy loops, in turn:
@@ -14,4 +14,9 @@ One store on one core beside four busy loops, in turn:
 
 **Fix.** A step does not give way while a read waits for a turn (`TestAStepDoesNotGiveWayWhileAReadWaitsForIt`).
 
-**Not shown.** The first sighting left no record, and was not reproduced on a cluster, so this may not be its only cause. Starved cores also look like a queue on the link, which throttles replies to reads down to 64 KiB a second.
+**The second cause.** I took that for all of it, but the drill `upgrade` then showed two minutes of retry-later on a crowded host, and still passed. A coordinator has 64 look-ups under way and gives each 1.5 s.
+A replica served four at once, in order. Once one takes about 100 ms, the queue outlasts its callers, and each turn goes to one that is about to leave.
+In fake time, with 25 ms for each request to the archive, 125 of 320 were answered. With 16 at once, all are (`TestACoordinatorsLookUpsInASlowArchiveEndInTime`).
+
+**Still open.** The same collapse begins near 375 ms for a look-up. Refusing one that has queued for long would end it. The drill was not run again, so it is not shown that this was its cause.
+Starved cores also look like a queue on the link, which throttles replies to reads down to 64 KiB a second.
