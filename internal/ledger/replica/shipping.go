@@ -22,6 +22,8 @@ const (
 	compactChore = "back up the snapshot"
 	// shipEvery is about how much a loss of every replica loses. Each round costs four requests.
 	shipEvery = 2 * time.Second
+	// A round comes sooner once shipAt verdicts wait, since a large one takes several cores from saves at once.
+	shipAt, shipPause = 3000, 200 * time.Millisecond
 	// backupLateAfter is when its age is a problem, though no request fails. A ledger that has started afresh waits half as long for its claim.
 	backupLateAfter = 90 * time.Second
 )
@@ -71,7 +73,7 @@ func (e *engine) shipDuring(term uint64) error {
 	}
 	e.shipment.writer.Store(writer)
 	defer e.shipment.writer.Store(nil)
-	repeat := func(name string, work func(context.Context) error) {
+	repeat := func(name string, every time.Duration, work func(context.Context) error) {
 		defer end()
 		c := chore{engine: e, name: name}
 		defer c.done(nil)
@@ -81,11 +83,18 @@ func (e *engine) shipDuring(term uint64) error {
 			if errors.Is(err, shipping.ErrEnded) {
 				return
 			}
-			next = began.Add(max(shipEvery, c.done(unlessEnded(ctx, err))))
+			next = began.Add(max(every, c.done(unlessEnded(ctx, err))))
 		}
 	}
-	working.Go(func() { repeat(compactChore, writer.Compact) })
-	repeat(shipChore, func(ctx context.Context) error {
+	working.Go(func() { repeat(compactChore, shipEvery, writer.Compact) })
+	var due time.Time
+	var shipped uint64
+	repeat(shipChore, shipPause, func(ctx context.Context) error {
+		for time.Now().Before(due) && e.store.Applied().Verdicts < shipped+shipAt && sleep.For(ctx, shipPause) == nil {
+			continue
+		}
+		due = time.Now().Add(shipEvery)
+		shipped = e.store.Applied().Verdicts
 		defer e.backupAge() // while the log still has the entry that tells
 		return writer.ShipLog(ctx)
 	})

@@ -20,14 +20,14 @@ func (s *Store) SnapshotAndFile() (*Snapshot, []byte, error) {
 	return snap, content, err
 }
 
-// TimeAt returns the ledger's time after an entry that is applied and not packed.
+// TimeAt returns the ledger's time after an entry that is applied and not packed. There is none before the first epoch.
 func (s *Store) TimeAt(index uint64) (timeMs int64, known bool) {
 	found, err := get(s.index, numberKey(tableEntry, index), func(value []byte) error {
 		st, err := decodeStep(value)
 		timeMs = st.timeMs
 		return err
 	})
-	return timeMs, found && err == nil
+	return timeMs, found && err == nil && timeMs > 0
 }
 
 // RowFiles names the files that the snapshot needs, other than its packs.
