@@ -50,10 +50,24 @@ The old code (10015333) had its quotas lifted, and was given lists of 5,000.
 
 ## The million
 
-RESULT
+One run of `regionlab fleet scale --balanced 0.75 --slow 4` at 36dd3665, on 32 cores that were about 86% busy. Every server had the real agent and made signed checks. They were at two sites, with
+20 verifiers, three coordinators and three replicas. Links were four times slower than life, and three agents in four used kept connections.
+
+| | Mark | Result |
+|---|---|---|
+| Enrolling ten lists of 100,000 | Each answer is true | All succeeded, in 7 min 40 s |
+| Checks | | 1.89 million verdicts in ten minutes, by when 992,877 servers had one. Many asks were refused because the verifiers were full |
+| Peak memory | 3 GiB | A worker 2,201 MiB, a coordinator 1,895 and a replica 1,399, read before the restart |
+| One site's status, five times | 1 s | 0.09 to 0.35 s |
+| A statement for ten, five times | 1 s | **Missed twice:** 1.95, 0.68, 1.07, 0.54 and 1.00 s |
+| States after a restart | 10 s | **Missed:** 82 s. The worker has a low priority, and the machine was nearly full |
+| Ten moved servers are in the feed | 10 min | 6 min 42 s |
+| Honest servers that are flagged | None | **Not known.** The run's time ended after 805 s, while the million was being listed |
 
 ## Left
 
+- Listing a million servers on a busy machine takes over a minute. The run needs repeating, with 20 minutes, to count false flags.
+- While a list is being saved, its tenant's verdicts are not followed, so lists in a row hold up its feed.
 - A restart reads the catalog twice in turn, in the coordinator and then in its worker, and then up to 400,000 verdicts.
 - Past days stay in the catalog, on every replica. None goes to the archive.
 - A report covers at most 100,000 servers. A statement that needs a former version of a server reads all that ended since its period began.
