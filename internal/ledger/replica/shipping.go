@@ -32,8 +32,9 @@ const (
 type shipment struct {
 	// writer is nil in a follower, and until the leader has listed the archive.
 	writer atomic.Pointer[shipping.Writer]
-	// asOfMs is the ledger's time up to which the backup was last seen to be whole, or at which the replica last followed.
-	asOfMs atomic.Int64
+	// asOf is the time up to which the backup was last seen to be whole, or at which the replica last followed.
+	// It is not the ledger's time, which steps at an epoch.
+	asOf atomic.Pointer[time.Time]
 }
 
 // ships reports whether this replica keeps the backup whenever it leads.
@@ -48,7 +49,7 @@ func (e *engine) shipLoop() {
 	e.repeat(shipChore, func() error {
 		status := e.currentStatus()
 		if !status.Leader || !e.ships() {
-			e.shipment.asOfMs.Store(e.clock.NowMs())
+			e.shipment.asOf.Store(new(time.Now()))
 			return nil
 		}
 		return e.shipDuring(status.Term)
@@ -132,16 +133,16 @@ func (e *engine) backupAge() time.Duration {
 	if !e.currentStatus().Leader || !e.ships() {
 		return 0
 	}
-	nowMs := e.clock.NowMs()
-	e.shipment.asOfMs.CompareAndSwap(0, nowMs)
+	now := time.Now()
+	e.shipment.asOf.CompareAndSwap(nil, &now)
 	if writer := e.shipment.writer.Load(); writer != nil {
 		if reach := writer.Reach(); reach >= e.store.Applied().Index {
-			e.shipment.asOfMs.Store(nowMs)
+			e.shipment.asOf.Store(&now)
 		} else if timeMs, known := e.store.TimeAt(reach + 1); known && reach > 0 {
-			e.shipment.asOfMs.Store(timeMs)
+			e.shipment.asOf.Store(new(now.Add(time.Duration(timeMs-e.clock.NowMs()) * time.Millisecond)))
 		}
 	}
-	return time.Duration(max(nowMs-e.shipment.asOfMs.Load(), 0)) * time.Millisecond
+	return max(now.Sub(*e.shipment.asOf.Load()), 0)
 }
 
 // purgeProgress returns the revision of the last removal whose data has gone, and counts the later ones. The leader answers for the backup too.
