@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -21,6 +23,17 @@ func (e *engine) claimLoop() {
 		err := e.keepClaim(3 * every)
 		if pause = looker.done(err); err == nil {
 			pause = every
+			e.forgetRefusals()
+		}
+	}
+}
+
+// forgetRefusals drops the other chores' refusals from before the claim was made. Their next tries may have a long backlog,
+// and until those ended the replica would go on asking for take-archive.
+func (e *engine) forgetRefusals() {
+	for name, failure := range e.packing.failures.Range {
+		if strings.Contains(fmt.Sprint(failure), store.TakeOver) {
+			e.packing.failures.CompareAndDelete(name, failure)
 		}
 	}
 }
