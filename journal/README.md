@@ -163,7 +163,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Hedging](hedging.md)
 - [Verifiers that are up but unwell](outliers.md)
 - [A whole cluster starting at once](handshake-storm.md)
-- [Credits from the leader: built, and not kept](credits.md)
+- [Credits from the leader](credits.md)
 - [Why the lab's proxies were late](lab-on-time.md)
 - [Purging beside archiving](purging-beside-archiving.md)
 - [An index of subjects and contexts](search-index.md)
@@ -173,6 +173,22 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A regulator's feed](feed.md)
 - [P-256 and slow keys](slow-keys.md)
 - [One prover for apps, C and Java](one-prover.md)
+- [Reading a day quickly](bulk-reads.md)
+- [Cells that share verifiers](cells.md)
+- [An extract that shows it is complete](complete-extracts.md)
+- [What a large fleet costs](fleet-cost.md)
+- [An hour in the lab, and what the lab costs](lab-streaming.md)
+- [Did loosening admission's tests hide a fault?](loosened-admission-tests.md)
+- [A million servers in one tenant](million-servers.md)
+- [Clients keep to the nearest zone, and spill over by its backlog](nearest-zone.md)
+- [Alerts, usage and the operator's reading](on-call.md)
+- [A snapshot that does not grow as tenants times packs](pack-groups.md)
+- [The peak on separate machines](peak-on-machines.md)
+- [A second reading of cells and the on-call tools](review-cells-and-on-call.md)
+- [A review of restarts, slices, and late changes to checks](review-restarts-and-checks.md)
+- [Restarting 400 verifiers](rolling-verifiers.md)
+- [A feed of servers' changes](server-changes.md)
+- [What a check costs, by each way in](ways-in.md)
 - [Speed beside 0.5.1](performance-0.6.0.md)
 - Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md),
   [late lists](review-late-lists.md), [the roll call](review-roll-call.md), [promises and copies](review-promises-and-copies.md), [the sportsbook](review-sportsbook.md)
