@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
+	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -27,4 +29,21 @@ func TestAReportSignsTheDeadlineIfItsPassSaysSo(t *testing.T) {
 		assert.True(t, fits(first))
 		assert.False(t, fits(c.pass), "a later pass gets the first one's report")
 	}
+}
+
+// The first pass is dated from a beat that is a whole rest old, and the host keeps a second until the challenge is about to expire.
+func TestASlotBuysOneExchangeOfAVerifierThatWasResting(t *testing.T) {
+	r := newRig(t)
+	c := r.client(5 * ms)
+	c.pass.SignDeadline = true
+	c.pass.Deadline = wire.SlotDeadline(r.status().Clock)
+	r.run(beat.RestInterval)
+	expiry := r.Now + api.ChallengeLife
+	c.greet()
+	c.pass.Deadline = wire.SlotDeadline(r.status().Clock)
+
+	r.run(expiry - r.Now - ms)
+	assert.False(t, r.status().Resting)
+	c.greet()
+	assert.EqualValues(t, 1, r.status().Exchanges)
 }

@@ -214,10 +214,19 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	a.share.begun++
 	e.counts.begun++
 	if !pass.Test {
-		a.stayAwake(pass.Deadline)
-		e.submittable = max(e.submittable, pass.Deadline)
+		a.stayAwake(endOf(pass))
+		e.submittable = max(e.submittable, endOf(pass))
 	}
 	e.probe(x, out)
+}
+
+// endOf returns when a pass's challenge has expired. A slot's deadline is counted from the last beat, which may have been a
+// whole rest old. To forget its exchange by then would give a later pass of the same slot a second one.
+func endOf(pass wire.Pass) time.Duration {
+	if pass.SignDeadline {
+		return pass.Deadline + beat.RestInterval
+	}
+	return pass.Deadline
 }
 
 func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
@@ -312,7 +321,7 @@ func (e *engine) conclude(out *outbox) bool {
 		e.load.reported(e.now - x.began)
 		e.counts.reports[x.outcome.status]++
 		a.remembered[id] = x.outcome
-		a.expiries.add(x.pass.Deadline, id)
+		a.expiries.add(endOf(x.pass), id)
 		delete(a.open, id)
 	}
 	e.spare, out.ended = append(e.spare, out.ended...), out.ended[:0]
