@@ -178,6 +178,7 @@ func (r *fakeRoster) Call(rolls ...roster.Roll) {
 type fakeVerifier struct {
 	busy     float64
 	down     bool
+	resting  bool
 	refusing bool        // half of its provers
 	gone     atomic.Bool // as down, for a test in which Status is polled
 	health   api.Discard
@@ -186,7 +187,7 @@ type fakeVerifier struct {
 
 func (v *fakeVerifier) Status() (beat.Status, bool) {
 	now := time.Now().UnixMilli()
-	status := beat.Status{Run: 1, Busy: v.busy, Clock: time.Duration(now) * time.Millisecond, Exchanges: uint64(now)}
+	status := beat.Status{Run: 1, Busy: v.busy, Clock: time.Duration(now) * time.Millisecond, Exchanges: uint64(now), Resting: v.resting}
 	if v.refusing {
 		status.Refused = uint64(now)
 	}

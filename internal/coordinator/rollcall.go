@@ -49,12 +49,25 @@ func (r *roll) take(wake func()) *roster.Attendance {
 
 func mayCount(w *record.Measurement) bool { return w.Report != nil && w.Health == "" }
 
+// withheld reports whether the lack of a pick's report would count against a watched server.
+func (g *gathered) withheld(i int) bool {
+	terms, w := &g.Record.Challenge, &g.Record.Measurements[i]
+	return w.Report == nil && w.Health == "" && !terms.IsSpare(i) && isServer(terms.Context)
+}
+
+// resting reports whether a pick beats so seldom that it may have been frozen throughout the check.
+func (g *gathered) resting(i int) bool {
+	status, _ := g.listings[i].member.Status()
+	return status.Resting
+}
+
 func reportedButDown(w record.Measurement) bool {
 	return w.Report != nil && w.Health == api.DiscardDown
 }
 
-// rollOf names each verifier whose report may count. One that has stalled since it was picked may have done so before the
-// exchange, so it is asked. A server's check is left out of that, since a slot's challenge can have several passes.
+// rollOf names each verifier whose report may count, and each resting one whose missing report would.
+// One that has stalled since it was picked may have done so before the exchange, so it is asked.
+// A server's check is left out of that, since a slot's challenge can have several passes.
 func rollOf(p *pending) roster.Roll {
 	rec := p.Record
 	callees := make([]roster.Callee, 0, len(rec.Measurements))
@@ -64,7 +77,7 @@ func rollOf(p *pending) roster.Roll {
 		if ask {
 			w.Health = ""
 		}
-		if mayCount(w) {
+		if mayCount(w) || p.withheld(i) && p.resting(i) {
 			callees = append(callees, roster.Callee{Name: pick.Verifier, AskBegan: ask})
 		}
 	}
@@ -162,7 +175,7 @@ func (c *Coordinator) applyRoll(p *pending, news *roster.Attendance) (voided boo
 	wasReady, unheard := c.Roster.Ready(), slices.ContainsFunc(rec.Measurements, reportedButDown)
 	for i, pick := range rec.Challenge.Picks {
 		w := &rec.Measurements[i]
-		if !mayCount(w) {
+		if !mayCount(w) && !p.withheld(i) {
 			continue
 		}
 		w.Health = p.listings[i].member.FaultOfExchange(pick.Run, pick.Clock, news.Began(pick.Verifier))

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -204,6 +205,22 @@ func TestAStallVoidsAReportUnlessItsExchangeIsKnownToBeLater(t *testing.T) {
 				roll.Tell(roster.Attendance{Exchanges: []roster.Exchange{{Verifier: "den-1", Began: began}}})
 			}}
 			assert.Equal(t, want, reasonOf(r.submit(submission), "den-1"))
+		})
+	}
+}
+
+func TestAServerIsNotBlamedForARestingVerifierThatHasFrozen(t *testing.T) {
+	for frozen, want := range map[bool]api.Discard{true: api.DiscardDown, false: api.DiscardMissing} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			submission := r.withAllPicked(r.measure(), func(terms *challenge.Terms) { terms.Context = api.ServerContext })
+			submission.Reports = submission.Reports[1:]
+			absent := r.colorado.Verifiers[0].Verifier
+			r.roster.verifiers[absent].resting = true
+			r.roster.onRollCall = func(names []string) ([]string, error) {
+				return slices.DeleteFunc(names, func(name string) bool { return !frozen || name != absent }), nil
+			}
+			assert.Equal(t, want, reasonOf(r.submit(submission), absent))
 		})
 	}
 }
