@@ -90,7 +90,7 @@ func (s *sender) pace(ctx context.Context) {
 	}
 }
 
-// rouse ends any rest, for a stream that is new, or whose coordinator no longer allows it.
+// rouse ends any rest, for a stream that cannot wait so long for its next beat.
 func (s *sender) rouse() {
 	select {
 	case s.roused <- struct{}{}:

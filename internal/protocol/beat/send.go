@@ -171,7 +171,11 @@ func (s *sender) answer(out *outlet, call Call, relays []Message) (err error) {
 		s.rouse()
 	}
 	if out.round.Swap(call.Round) != call.Round {
-		err = Write(out.conn, out.tailor(s.beat(call.Round)))
+		beat := out.tailor(s.beat(call.Round))
+		if beat.Interval() < RestInterval { // The coordinator now expects the next one that soon.
+			s.rouse()
+		}
+		err = Write(out.conn, beat)
 	}
 	if err == nil && len(relays) > 0 {
 		err = Write(out.conn, relays...)

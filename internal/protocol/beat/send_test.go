@@ -304,3 +304,21 @@ func TestACoordinatorThatIsTooBusyToCallIsSentLessAndLess(t *testing.T) {
 		require.EqualValues(t, 5, beats.Load())
 	})
 }
+
+// A survey or another cell can make a verifier busy with no prover of this cell's.
+func TestAnAnswerDuringARestIsFollowedAsSoonAsItPromises(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &listener{mayRest: true}
+		var status atomic.Pointer[Status]
+		status.Store(&Status{Resting: true})
+		cfg := Config{Coordinators: []string{"a"}, Log: slog.New(slog.DiscardHandler), Status: func() Status { return *status.Load() }}
+		go send(t.Context(), cfg, func(ctx context.Context, _ string) (net.Conn, error) { return a.dial(ctx) })
+		time.Sleep(Interval)
+
+		status.Store(&Status{Resting: true, Busy: 0.5})
+		var conn net.Conn
+		a.with(func() { a.round, conn = 1, a.conn })
+		require.NoError(t, Write(conn, Call{Round: 1, MayRest: true}))
+		require.Len(t, a.heard(time.Second), 10)
+	})
+}
