@@ -76,7 +76,7 @@ func (m *Monitor) attend(ctx context.Context, a attendance) attendance {
 		return a
 	}
 	a.cut = awaitAnswer(ctx, func(ctx context.Context) error { return pingUDP(ctx, &endpoint{addr: a.route.to, from: a.route.sent}) })
-	if _, up := member.Lease(); !up || member.Fault(lease.Run, lease.Clock) != "" || !m.cfg.Roster.Ready() {
+	if !member.Stayed(lease) {
 		a.cut = nil
 	}
 	return a

@@ -185,7 +185,7 @@ func (m *Monitor) test(ctx context.Context, s subject, passed test) test {
 	if after, _ := member.Status(); after.Refused > before.Refused {
 		excuseShedding(outcomes)
 	}
-	if _, up := member.Lease(); up && member.Fault(lease.Run, lease.Clock) == "" && m.cfg.Roster.Ready() {
+	if member.Stayed(lease) {
 		t.metro, t.at, t.run, t.outcomes = listing.Metro, geo.Point(listing.Position).Vec(), lease.Run, outcomes
 	}
 	return t

@@ -62,3 +62,22 @@ func TestADoubtOutlastsATestThatWasVoid(t *testing.T) {
 	assert.True(t, dueAfter(test{}))
 	assert.False(t, dueAfter(test{outcomes: make([]outcome, 1)}))
 }
+
+func TestAnUnusedVerifierIsTestedLessOftenUntilItIsWanted(t *testing.T) {
+	v, now := new(Verifier), time.Unix(1e9, 0)
+	untilNextTest := func() (waited time.Duration) {
+		for ; len(due([]*Verifier{v}, now)) == 0; waited += tick {
+			now = now.Add(tick)
+		}
+		v.begin(now)
+		v.finish(test{outcomes: make([]outcome, 1)}, 0)
+		return waited
+	}
+	v.subject.unused = true
+	assert.Zero(t, untilNextTest())
+	assert.Equal(t, unusedFactor*testEvery, untilNextTest())
+	v.Doubt()
+	assert.Equal(t, testEvery, untilNextTest())
+	v.subject.unused = false
+	assert.Equal(t, testEvery, untilNextTest())
+}

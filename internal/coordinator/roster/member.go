@@ -119,6 +119,11 @@ func (m *Member) LeaseForTest() (Lease, bool) {
 	return lease, usable
 }
 
+// Stayed reports whether both the verifier and this coordinator have been well since a lease, so that a test says something of the route.
+func (m *Member) Stayed(since Lease) bool {
+	return m.view.Load().usable() && m.Fault(since.Run, since.Clock) == "" && m.roster.Ready()
+}
+
 // Pass makes a pass that is good for at most life. The beat's time in transit
 // is not known, and can only shorten it.
 func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priority bool, needed, life time.Duration) []byte {

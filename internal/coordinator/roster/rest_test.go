@@ -94,3 +94,13 @@ func TestAShortStallCallsNoVerifierThatIsAtRest(t *testing.T) {
 	require.True(t, r.Ready())
 	require.False(t, slices.ContainsFunc(rest, (*fake).readCalls))
 }
+
+func TestARouteTestIsNoUseOfAVerifier(t *testing.T) {
+	r, rest := newRestingRig(t)
+	tested := rest[0]
+	lease, _ := tested.LeaseForTest()
+	require.True(t, tested.Stayed(lease))
+	require.True(t, tested.Unused())
+	r.kill(tested)
+	require.False(t, tested.Stayed(lease))
+}
