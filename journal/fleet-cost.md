@@ -27,6 +27,7 @@ The host took less CPU in the later runs, so the table overstates the gain by an
 `lab/study/storm.sh` on three cores was never ready in 45 s. It now is after 14, 15 and 14 s, with about 1,660 connections where it had 6,000, and 6, 6 and 7 s after the coordinators restart.
 
 **The price.** A resting verifier that freezes is picked for up to 2.8 s, where it was 0.7. A dead route to an unused one may be found only when a challenge names it. Neither can make a verdict wrong.
+[A review](review-rest-and-credits.md) then found two harms to watched servers, and that route tests had not in fact become rarer in any run on this page.
 
 **Not built.** If each coordinator slowed the streams that it did not use, one that judged another's challenge would have had less evidence. If all rested, a coordinator that was cut off would have blamed the few that were awake.
 
