@@ -22,7 +22,7 @@ On 0.3.0, `revoke` finds 26 verdicts that rest on a revoked verifier, and `twin`
 
 Those changes cut the admitted checks to under 4,000, and **did not make the drill pass**. A coordinator that starts in the rush has no budget, repeats at
 other coordinators cost the link again, and the lead moves. On links of 3 MB/s the drill passed both before and after them. The drill keeps 1 MB/s.
-It then passed three times of three with [a bound on open work](performance-0.4.0.md#a-rush-on-a-thin-link). It has three replicas.
+It then passed three times of three with [a bound on open work](performance-0.4.0.md#earlier-a-rush-on-a-thin-link). It has three replicas.
 
 **`take-archive` could claim the archive for the history that a force had just ended**, and report success. It read the history from the leader's status,
 and the lead had passed to an emptied replica that was still applying older entries. It now waits until the leader has applied the log up to the present.
