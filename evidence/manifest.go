@@ -88,3 +88,14 @@ func (v *verification) checkManifest() error {
 	v.summary.Complete = &Completeness{UpTo: m.UpTo, At: time.UnixMilli(head.ReadMs).UTC(), Expired: m.Expired, Erased: m.Erased}
 	return nil
 }
+
+// requireComplete also refuses a period that the search has not covered, since whoever makes an extract chooses its checkpoint.
+func (v *verification) requireComplete() error {
+	switch c := v.summary.Complete; {
+	case c == nil && v.summary.CompleteAt.IsZero():
+		return errors.New("nothing in it shows that it is complete: ask for a new extract")
+	case c != nil && v.extract.To.After(c.At):
+		return fmt.Errorf("it is complete only until %s, before its period ends: ask for a new extract", c.At.Format(time.RFC3339))
+	}
+	return nil
+}

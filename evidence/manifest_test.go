@@ -112,3 +112,12 @@ func TestAnExtractWithoutAManifestIsNotTakenAsComplete(t *testing.T) {
 	assert.Nil(t, summary.Complete)
 	s.requireFlaw(extract, evidence.VerifyOptions{Complete: true}, "nothing in it shows that it is complete")
 }
+
+func TestAnExtractIsNotCompleteIfItsCheckpointIsFromBeforeItsPeriodEnds(t *testing.T) {
+	s := newService(t)
+	s.bet("alice")
+	read, complete := time.UnixMilli(s.head().TimeMs), evidence.VerifyOptions{Complete: true}
+	_, err := s.verify(s.extract(evidence.Selection{Subject: "alice", To: read}), complete)
+	require.NoError(t, err)
+	s.requireFlaw(s.extract(evidence.Selection{Subject: "alice", To: read.Add(time.Second)}), complete, "before its period ends")
+}

@@ -62,8 +62,8 @@ func (v *verification) finish() error {
 	if err == nil {
 		err = v.checkManifest()
 	}
-	if err == nil && v.Complete && v.summary.Complete == nil && v.summary.CompleteAt.IsZero() {
-		err = errors.New("nothing in it shows that it is complete: ask for a new extract")
+	if err == nil && v.Complete {
+		err = v.requireComplete()
 	}
 	v.summary.Last, v.met[v.start.After] = v.at.seq, judged{link: link{place: place{v.start.After, v.start.Chain}}}
 	for i := 0; i < len(v.Kept) && err == nil; i++ {

@@ -25,6 +25,8 @@ type recovering struct {
 	install.Recovery
 	keyFile, coordinator, planFile string
 	losses                         lossFlags
+	// fetchedAll says that the backup is the archive's own, with no gap or damage.
+	fetchedAll bool
 }
 
 func (a *app) recoverCommand() *cobra.Command {
@@ -41,7 +43,7 @@ The nodes are those of the backup. For new addresses give a plan, as for init: i
 coordinators replace the backup's, and its verifiers are added or replace their namesakes.
 
 If nothing was stolen, stop every replica and coordinator and add --keep-authority. Only those get new
-credentials, and their old ones are revoked. Verifiers, agents and clients go on as they are, and the new ledger
+credentials, and their old ones are revoked. Verifiers, agents and clients go on as they are. From a URL, the new ledger
 takes the archive over. Without it the authority is new, as a theft or a rehearsal needs: every verifier
 gets new credentials, and clients need the new ca.pem.
 
@@ -138,6 +140,7 @@ func (r *recovering) fromArchive(cmd *cobra.Command, address, dir string) (made 
 			return err
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), describeFetched(fetched))
+		r.fetchedAll = len(fetched.Faults) == 0
 		made, err = r.fromFolder(cmd, folder, dir)
 		return err
 	})
@@ -159,13 +162,21 @@ func (r *recovering) fromFolder(cmd *cobra.Command, folder, dir string) (*instal
 		return nil, err
 	}
 	if r.KeepAuthority && r.Archive != nil {
-		ctx, cancel := context.WithTimeout(cmd.Context(), takeArchivePatience)
-		defer cancel()
-		if err := backup.Claim(ctx, r.Archive, r.Removals.Founding, made.History, 0); err != nil { // The cluster is sound all the same.
+		if err := r.takeArchive(cmd.Context(), made); err != nil { // The cluster is sound all the same.
 			fmt.Fprintf(cmd.ErrOrStderr(), "Once the replicas run, use 'regioncheck replica take-archive'. It could not be done now: %v\n", err)
 		}
 	}
 	return made, giveToOwner(r.Data)
+}
+
+// takeArchive lets the new ledger's backup replace the archive's, so it refuses unless that has all been used.
+func (r *recovering) takeArchive(ctx context.Context, made *install.Recovered) error {
+	if !r.fetchedAll {
+		return errors.New("that can delete the archive's backup, which may have verdicts that this recovery lacks: see 'regioncheck backup fetch' first")
+	}
+	ctx, cancel := context.WithTimeout(ctx, takeArchivePatience)
+	defer cancel()
+	return backup.Claim(ctx, r.Archive, r.Removals.Founding, made.History, 0)
 }
 
 func coordinatorsOpener(dir string) (func(*keyring.Encrypted) (*keyring.Keys, error), error) {

@@ -10,7 +10,7 @@ import (
 var awaitingArchive = version.Since(version.V2, "erasures, holds and revocations that wait for the archive")
 
 // AwaitArchive returns nil once the archive's list has every removal and lasting change that was made before the call.
-// It does so at once if the ledger has no archive, or may only read it.
+// It does so at once if the ledger has no archive, or has been restored and has not taken it over.
 func (c *Client) AwaitArchive(ctx context.Context) error {
 	if !awaitingArchive.On(c.Version()) {
 		return nil

@@ -43,7 +43,12 @@ type shipper struct {
 
 func startShipping(t *testing.T, replicas int) shipper {
 	t.Helper()
-	s := shipper{ledgertest.New(t, replicas), t, &packtest.Archive{Versioned: true}}
+	return startShippingTo(t, replicas, &packtest.Archive{Versioned: true})
+}
+
+func startShippingTo(t *testing.T, replicas int, archive *packtest.Archive) shipper {
+	t.Helper()
+	s := shipper{ledgertest.New(t, replicas), t, archive}
 	key, err := keyring.ReaderKey(backupSecret)
 	for _, n := range s.Nodes {
 		n.Window, n.Archive = smallWindow, s.archive

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -52,7 +52,7 @@ func (e *engine) archivedListLoop() {
 		if status := e.currentStatus(); err == nil && status.Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
 			ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
 			rev := e.store.Applied().Rev
-			if err = archiver.Keep(ctx, status.Term); err == nil {
+			if err = archiver.Keep(ctx, status.Term); err == nil || errors.Is(err, store.ErrUntaken) {
 				e.archivedRev.Store(rev)
 			}
 			cancel()
@@ -61,15 +61,15 @@ func (e *engine) archivedListLoop() {
 	}
 }
 
-// awaitArchive answers once the archive's list has all that was listed before the request. A ledger that may only read
-// its archive, as in a rehearsal, does not wait.
+// awaitArchive answers once the archive's list has all that was listed before the request. Only a ledger that may be a
+// rehearsal does not wait. Any other that is shut out of its archive does, above all one that a recovery has replaced.
 func (e *engine) awaitArchive(c *call, _ []byte) ([]byte, error) {
 	if err := e.linearize(); err != nil || e.cfg.Archive == nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, archivePatience)
 	defer cancel()
-	for rev := e.store.Applied().Rev; e.archivedRev.Load() < rev && !strings.Contains(e.archiveProblem(), store.TakeOver); {
+	for rev := e.store.Applied().Rev; e.archivedRev.Load() < rev; {
 		if !e.currentStatus().Leader || e.ctx.Err() != nil {
 			return nil, errStopped
 		} else if sleep.For(ctx, packPause/10) != nil {

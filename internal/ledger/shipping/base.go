@@ -21,6 +21,8 @@ type compaction struct {
 	staged *base
 	// base is the last whose snapshot this writer has put.
 	base *base
+	// unswept are the snapshots that it has put, in order, of which something earlier may be left.
+	unswept objects
 	// sweptAt is zero until a sweep for that base has succeeded.
 	sweptAt time.Time
 	// rows are those that this writer has put and not given up, by file. An earlier leader may yet delete its own.
@@ -122,6 +124,7 @@ func (w *Writer) commit(ctx context.Context) error {
 		return err
 	}
 	c.base = &base{object: c.staged.object, files: c.staged.files}
+	c.unswept = append(c.unswept, c.base.object)
 	c.staged = nil
 	c.sweptAt = time.Time{}
 	maps.DeleteFunc(c.rows, func(file string, _ object) bool { return !slices.Contains(c.base.files, file) })

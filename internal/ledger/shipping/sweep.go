@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -39,7 +40,6 @@ func (w *Writer) sweep(ctx context.Context) error {
 		case err != nil:
 			return err
 		case clean:
-			w.purged.Store(base.rev)
 			return nil
 		}
 	}
@@ -92,7 +92,23 @@ func (w *Writer) sweepOnce(ctx context.Context) (clean bool, _ error) {
 	if w.leader.Confirm() != nil {
 		return false, store.ErrBehind
 	}
+	// Object locks end in this order, and the first that holds ends the deleting.
+	slices.SortFunc(needless, func(a, b object) int {
+		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.term, b.term), cmp.Compare(a.last, b.last))
+	})
+	w.notePurged(needless)
 	return len(needless) == 0, w.discard(ctx, needless, setOf(current))
+}
+
+// notePurged goes as far as the last base that nothing left is older than. Under an object lock something later is always left.
+func (w *Writer) notePurged(left objects) {
+	for c := &w.compaction; len(c.unswept) > 0; c.unswept = c.unswept[1:] {
+		base := c.unswept[0]
+		if slices.ContainsFunc(left, func(o object) bool { return o.series != w.series || o.after < base.last }) {
+			return
+		}
+		w.purged.Store(base.rev)
+	}
 }
 
 // discard deletes current objects first, since a lock on one earlier version must not keep those in every listing.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -13,12 +15,16 @@ import (
 // An archive has a copy of the ledger's list, as objects in the form of a NoteFile. Each holds what one history listed
 // after one revision and up to another, and their union is the list. The replica that writes one signs it with its name.
 const (
-	// listPrefix has a version, and the ledger's founding term.
-	listPrefix = "list-1-%020d-"
+	// anyListPrefix ends in a version, and listPrefix adds the ledger's founding term.
+	anyListPrefix = "list-1-"
+	listPrefix    = anyListPrefix + "%020d-"
 	// listName goes on with the history, the last revision, and the revision before the first.
 	listName = "%s%020d-%020d"
 	// listPieces is how many objects are written before one takes the place of them all.
 	listPieces = 1000
+	// recountEvery bounds how long the loss of one goes unnoticed. A recovery finds the backup's keys only in the list.
+	recountEvery   = time.Minute
+	recountTimeout = 3 * time.Second
 )
 
 func historyPrefix(founding uint64, history entry.History) string {
@@ -35,10 +41,11 @@ type ListArchiver struct {
 	Purger *Purger
 	Signer *identity.Identity
 
-	// The series has so many pieces, which end at writtenRev. Nothing was listed between that and keptRev.
+	// The series has these pieces, which end at writtenRev. Nothing was listed between that and keptRev.
 	series              listSeries
-	pieces              int
+	pieces              []string
 	writtenRev, keptRev uint64
+	recountedAt         time.Time
 }
 
 // A listSeries is what one leader writes in one term, with one certificate.
@@ -56,8 +63,8 @@ func (a *ListArchiver) Keep(ctx context.Context, term uint64) error {
 		return err
 	}
 	series := listSeries{historyPrefix(founding, s.Applied().History), a.Signer.Self().Fingerprint, term}
-	if series != a.series || a.pieces >= listPieces {
-		a.series, a.pieces, a.writtenRev, a.keptRev = series, 0, 0, 0
+	if series != a.series || len(a.pieces) >= listPieces || a.lostAPiece(ctx) {
+		*a = ListArchiver{Purger: a.Purger, Signer: a.Signer, series: series, recountedAt: time.Now()}
 	}
 	note, upTo, err := s.NoteAfter(a.keptRev)
 	if err == nil && note.Len() > 0 {
@@ -67,6 +74,18 @@ func (a *ListArchiver) Keep(ctx context.Context, term uint64) error {
 		a.keptRev = upTo
 	}
 	return err
+}
+
+// lostAPiece looks now and then. A listing that fails shows no loss.
+func (a *ListArchiver) lostAPiece(ctx context.Context) bool {
+	if len(a.pieces) == 0 || time.Since(a.recountedAt) < recountEvery {
+		return false
+	}
+	a.recountedAt = time.Now()
+	ctx, cancel := context.WithTimeout(ctx, recountTimeout)
+	defer cancel()
+	names, err := a.Purger.store.opts.Archive.List(ctx, a.series.prefix)
+	return err == nil && slices.ContainsFunc(a.pieces, func(piece string) bool { return !slices.Contains(names, piece) })
 }
 
 func (a *ListArchiver) put(ctx context.Context, note *Note, upTo uint64) error {
@@ -85,7 +104,7 @@ func (a *ListArchiver) put(ctx context.Context, note *Note, upTo uint64) error {
 	if err := archive.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
 		return fmt.Errorf("put the list of erasures in the archive: %w", err)
 	}
-	a.pieces++
+	a.pieces = append(a.pieces, name)
 	a.writtenRev = upTo
 	if after > 0 {
 		return nil

@@ -18,6 +18,16 @@ var ErrBehind = errors.New("this replica has not caught up")
 // TakeOver ends each refusal that an operator can overrule.
 const TakeOver = "it is only read until `regioncheck replica take-archive`, which is not for a rehearsal or a clone"
 
+// ErrUntaken means that the ledger comes from a restore or a force, and that nobody has claimed the archive since. So it may be a rehearsal.
+var ErrUntaken = errors.New(TakeOver)
+
+func readOnly(history, claimant entry.History) error {
+	if history.Replaces(claimant) {
+		return ErrUntaken
+	}
+	return errors.New(TakeOver)
+}
+
 // A Standing returns the ledger's history, or false while the replica cannot be sure of it.
 type Standing func() (entry.History, bool)
 
@@ -40,11 +50,11 @@ func (p *Purger) checkArchive(ctx context.Context) (claim pack.Claim, holder pac
 	switch {
 	case errors.Is(unheld, pack.ErrForeign):
 	case claim.Turn == 0 && history.Floor() > 0:
-		err = fmt.Errorf("this ledger comes from %v, and another may be using the archive: %s", history, TakeOver)
+		err = fmt.Errorf("this ledger comes from %v, and another may be using the archive: %w", history, ErrUntaken)
 	case claim.Turn == 0:
 		claim.History, err = history, p.checkPacksAreThere(ctx)
 	case claim.History != history:
-		err = fmt.Errorf("the archive belongs to another ledger, which comes from %v: %s", claim.History, TakeOver)
+		err = fmt.Errorf("the archive belongs to another ledger, which comes from %v: %w", claim.History, readOnly(history, claim.History))
 	case claim.Rev > p.store.Applied().Rev:
 		err = fmt.Errorf("the archive has been purged of erasures or expiries that this replica lacks: if the ledger has lost them, %s", TakeOver)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 
 	"regioncheck/internal/ledger/disklog"
@@ -48,17 +49,29 @@ func (snap *Snapshot) ReadRows(name string) ([]byte, error) {
 	return nil, fs.ErrNotExist
 }
 
-// UnverifiedChanges returns the lasting changes that an archive's list claims, whoever signed them.
+// UnverifiedChanges returns the lasting changes that an archive's lists claim, whoever signed them and whichever ledger they name.
+// It does without the holder, which a recovery must be able to lose.
 func UnverifiedChanges(ctx context.Context, archive pack.Archive) (changes []entry.Lasting, _ error) {
-	holder, err := pack.ReadHolder(ctx, archive)
+	names, err := archive.List(ctx, anyListPrefix)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("list the archive: %w", err)
 	}
-	objects, err := readListObjects(ctx, archive, holder.Founding, identity.Signers{})
-	for _, o := range objects {
-		if o.line != nil {
-			changes = append(changes, o.line.Lasting...)
+	read := map[uint64]bool{}
+	for _, name := range names {
+		var founding uint64
+		if _, err := fmt.Sscanf(name, listPrefix, &founding); err != nil || read[founding] {
+			continue
+		}
+		read[founding] = true
+		objects, err := readListObjects(ctx, archive, founding, identity.Signers{})
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range objects {
+			if o.line != nil {
+				changes = append(changes, o.line.Lasting...)
+			}
 		}
 	}
-	return changes, err
+	return changes, nil
 }

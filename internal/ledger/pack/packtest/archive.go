@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"regioncheck/internal/ledger/pack"
 )
@@ -22,6 +23,8 @@ type Archive struct {
 	// Versioned keeps what is replaced or deleted, and Locked refuses to delete that.
 	Versioned bool
 	Locked    atomic.Bool
+	// LockedFor refuses that for so long after each has been replaced or deleted.
+	LockedFor time.Duration
 	// Deaf reports that it has deleted an earlier version, and keeps it.
 	Deaf atomic.Bool
 
@@ -33,6 +36,7 @@ type version struct {
 	archive *Archive
 	name    string
 	content []byte
+	since   time.Time
 }
 
 func (v *version) Open(context.Context) (io.ReaderAt, int64, error) {
@@ -40,7 +44,7 @@ func (v *version) Open(context.Context) (io.ReaderAt, int64, error) {
 }
 
 func (v *version) Delete(context.Context) error {
-	if v.archive.Locked.Load() {
+	if v.archive.Locked.Load() || time.Since(v.since) < v.archive.LockedFor {
 		return fs.ErrPermission
 	} else if v.archive.Deaf.Load() {
 		return nil
@@ -51,7 +55,7 @@ func (v *version) Delete(context.Context) error {
 
 func (a *Archive) keep(name string, old any) {
 	if content, found := old.([]byte); found && a.Versioned {
-		a.earlier.Store(&version{a, name, content}, nil)
+		a.earlier.Store(&version{a, name, content, time.Now()}, nil)
 	}
 }
 
