@@ -91,3 +91,19 @@ func TestAPurgeEndsWithItsOwnLocksThoughLaterObjectsAreLocked(t *testing.T) {
 		require.Empty(t, s.decrypted().Holding([]byte(forgotten)))
 	})
 }
+
+func TestARehearsalDoesNotWaitForTheArchive(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.save(forgotten)
+		time.Sleep(mostLost)
+		s.Nodes[0].Wipe()
+		tape, _ := s.fetch()
+		_, err := restore(t, tape, s.Nodes[0])
+		require.NoError(t, err)
+		s.Nodes[0].Start()
+		s.AwaitReady()
+		remove(t, s.Client(), forgotten)
+		require.NoError(t, s.Client().AwaitArchive(patient(t)))
+	})
+}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ func (e *engine) archivedListLoop() {
 		if status := e.currentStatus(); err == nil && status.Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
 			ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
 			rev := e.store.Applied().Rev
-			if err = archiver.Keep(ctx, status.Term); err == nil || errors.Is(err, store.ErrUntaken) {
+			if err = archiver.Keep(ctx, status.Term); err == nil {
 				e.archivedRev.Store(rev)
 			}
 			cancel()
@@ -69,7 +68,7 @@ func (e *engine) awaitArchive(c *call, _ []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, archivePatience)
 	defer cancel()
-	for rev := e.store.Applied().Rev; e.archivedRev.Load() < rev; {
+	for rev := e.store.Applied().Rev; e.archivedRev.Load() < rev && !e.untaken.Load(); {
 		if !e.currentStatus().Leader || e.ctx.Err() != nil {
 			return nil, errStopped
 		} else if sleep.For(ctx, packPause/10) != nil {

@@ -61,6 +61,8 @@ type engine struct {
 	lookedInArchive chan struct{}
 	// archivedRev is the revision up to which this replica, as the leader, has put the list in the archive.
 	archivedRev atomic.Uint64
+	// untaken says that the last look at the claim met store.ErrUntaken.
+	untaken atomic.Bool
 
 	// turn guards the rest.
 	turn      sync.Mutex

@@ -21,6 +21,7 @@ func (e *engine) claimLoop() {
 	looker, every := chore{engine: e, name: claimChore}, cmp.Or(e.cfg.ScrubEvery, scrubEvery)/6
 	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
 		err := e.keepClaim(3 * every)
+		e.untaken.Store(errors.Is(err, store.ErrUntaken))
 		if pause = looker.done(err); err == nil {
 			pause = every
 			e.forgetRefusals()
