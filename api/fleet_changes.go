@@ -11,7 +11,7 @@ type StateChanges struct {
 	// Next is the cursor to go on from. More says that there are changes after it already.
 	Next string `json:"next"`
 	More bool   `json:"more"`
-	// Missed says that the feed no longer has some changes after the cursor that was given.
+	// Missed says that the feed no longer has some changes after the cursor that was given, or that a restore has lost some before it.
 	Missed bool `json:"missed,omitzero"`
 }
 

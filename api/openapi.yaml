@@ -3506,7 +3506,7 @@ components:
         changes: {type: array, items: {$ref: '#/components/schemas/StateChange'}}
         next: {type: string, description: The cursor to go on from.}
         more: {type: boolean, description: There are changes after it already.}
-        missed: {type: boolean, description: The feed no longer has some changes after the cursor that was given.}
+        missed: {type: boolean, description: 'The feed no longer has some changes after the cursor that was given, or a restore has lost some before it.'}
     StateChange:
       description: A server has another state, or another flag, than the feed last told of it.
       type: object

@@ -50,7 +50,7 @@ type Message struct {
 	Data      Data      `json:"data"`
 }
 
-// Data has some changes, in order. Missed says that the feed had dropped others before them.
+// Data has some changes, in order, or else says that the feed has lost some.
 type Data struct {
 	Changes []api.StateChange `json:"changes"`
 	Missed  bool              `json:"missed,omitzero"`
@@ -98,7 +98,7 @@ func (s *Sender) Run(ctx context.Context, cursor string) error {
 		case err != nil:
 			s.Log.Warn("cannot read the feed", "error", err)
 		case page.Next != cursor:
-			if err := s.deliver(ctx, page); err != nil {
+			if err := s.deliver(ctx, cursor, page); err != nil {
 				return err
 			}
 			cursor = page.Next
@@ -112,30 +112,38 @@ func (s *Sender) Run(ctx context.Context, cursor string) error {
 	}
 }
 
-// deliver posts all of a page, and then saves its cursor.
-func (s *Sender) deliver(ctx context.Context, page api.StateChanges) error {
+// deliver posts all of the page after a cursor, and then saves the next.
+func (s *Sender) deliver(ctx context.Context, cursor string, page api.StateChanges) error {
 	if page.Missed {
-		s.Log.Error("the feed has dropped changes since the cursor: 'regioncheck fleet status' has the present states")
-	}
-	for some := range slices.Chunk(page.Changes, changesInPost) {
-		body, err := json.Marshal(Message{EventType, some[0].At, Data{some, page.Missed}})
-		if err != nil {
+		s.Log.Error("the feed has lost changes since the cursor: 'regioncheck fleet status' has the present states")
+		if err := s.insist(ctx, "missed_"+cursor+"_"+page.Next, Message{EventType, time.Now().UTC(), Data{Missed: true}}); err != nil {
 			return err
 		}
-		page.Missed = false
-		id := some[0].ID + "_" + some[len(some)-1].ID
-		for pause := pollEvery; ; pause = min(2*pause, longestPause) {
-			if err = s.post(ctx, id, body); err == nil {
-				break
-			}
-			s.Log.Warn("cannot post", "id", id, "error", err, "retry_in", pause.String())
-			if err := sleep.For(ctx, pause); err != nil {
-				return err
-			}
+	}
+	for some := range slices.Chunk(page.Changes, changesInPost) {
+		if err := s.insist(ctx, some[0].ID+"_"+some[len(some)-1].ID, Message{EventType, some[0].At, Data{Changes: some}}); err != nil {
+			return err
 		}
-		s.Log.Info("posted", "id", id, "changes", len(some))
 	}
 	return s.Save(page.Next)
+}
+
+// insist posts a message until it is accepted.
+func (s *Sender) insist(ctx context.Context, id string, message Message) error {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	for pause := pollEvery; ; pause = min(2*pause, longestPause) {
+		if err = s.post(ctx, id, body); err == nil {
+			s.Log.Info("posted", "id", id, "changes", len(message.Data.Changes))
+			return nil
+		}
+		s.Log.Warn("cannot post", "id", id, "error", err, "retry_in", pause.String())
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *Sender) post(ctx context.Context, id string, body []byte) error {

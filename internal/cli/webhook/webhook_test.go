@@ -79,3 +79,20 @@ func TestNoCursorIsSavedUntilAllBeforeItIsAccepted(t *testing.T) {
 		assert.Equal(t, total, saved)
 	})
 }
+
+func TestMissedIsPostedThoughNoChangeComesWithIt(t *testing.T) {
+	var posted []Data
+	full := errors.New("the disk is full")
+	s := &Sender{URL: "https://hooks.example.com/", Save: func(string) error { return full }, Log: slog.New(slog.DiscardHandler)}
+	s.Read = func(context.Context, string) (api.StateChanges, error) {
+		return api.StateChanges{Next: "5", Missed: true}, nil
+	}
+	s.Transport = receiver(func(r *http.Request) (*http.Response, error) {
+		var message Message
+		require.NoError(t, json.UnmarshalRead(r.Body, &message))
+		posted = append(posted, message.Data)
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	})
+	require.ErrorIs(t, s.Run(t.Context(), "9"), full)
+	assert.Equal(t, []Data{{Changes: []api.StateChange{}, Missed: true}}, posted)
+}

@@ -174,13 +174,16 @@ func newTally() api.Tally {
 	return tally
 }
 
-// shown is a server's row in a status, which spells its site as most servers do.
-func (c *census) shown(s counted, site string) api.ServerStatus {
-	var m state.Server
+func (s counted) memory() (m state.Server) {
 	if s.record != nil {
 		compact.MustDecode(s.record, &m)
 	}
-	standing := s.standing.Value()
+	return m
+}
+
+// shown is a server's row in a status, which spells its site as most servers do.
+func (c *census) shown(s counted, site string) api.ServerStatus {
+	m, standing := s.memory(), s.standing.Value()
 	row := api.ServerStatus{
 		Server: s.Server, State: standing.State, Cause: standing.Cause, Flagged: standing.Flagged(), Challenge: m.Last.Cited.Challenge,
 		CheckedAt: c.calendar.date(m.Pace.CheckedMs), ConfirmedAt: c.calendar.date(m.Confirmation.AtMs), Address: m.Site.Address,

@@ -11,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/worker/removal"
 )
 
 // changesInAnswer is the number after which an answer takes no further page.
@@ -38,8 +39,13 @@ func (s *Service) getChanges(r *web.Request) (any, error) {
 			return nil, api.Refuse(api.CodeBadRequest, "after must be %q, or the next of an earlier answer of this cluster", api.ChangesFromNow)
 		}
 	}
-	answer, given := &api.StateChanges{}, after
-	var versions []string
+	lost, err := s.isLostPage(r.Context(), r.Tenant, head, after)
+	if err != nil {
+		return nil, err
+	}
+	answer, given := &api.StateChanges{Missed: lost}, after
+	after = min(after, head.Last)
+	var kept []toldChange
 	var firstMs int64
 	var damage error
 	err = s.eachFeedPage(r.Context(), r.Tenant, after, head.Last, func(number uint64, stored *packed[feedPage]) (more bool) {
@@ -49,8 +55,8 @@ func (s *Service) getChanges(r *web.Request) (any, error) {
 		}
 		for i, change := range page.Changes {
 			answer.Changes = append(answer.Changes, change.shown(fmt.Sprintf("%d-%d", number, i), page))
-			versions = append(versions, change.Version)
 		}
+		kept = append(kept, page.Changes...)
 		after, firstMs = number, cmp.Or(firstMs, page.AtMs)
 		return len(answer.Changes) < changesInAnswer
 	})
@@ -60,14 +66,24 @@ func (s *Service) getChanges(r *web.Request) (any, error) {
 	if snapshot, err = s.Catalog.Sync(r.Context()); err != nil { // Pages may have been dropped meanwhile.
 		return nil, err
 	}
-	if latest, found := feedHeads.Get(snapshot, r.Tenant); found {
-		answer.Missed = given < latest.Dropped
+	if latest, found := feedHeads.Get(snapshot, r.Tenant); found && given < latest.Dropped {
+		answer.Missed = true
 	}
 	answer.Next, answer.More = strconv.FormatUint(after, 10), after < head.Last
-	if len(versions) == 0 {
+	if len(kept) == 0 {
 		return answer, nil
 	}
-	return answer, s.nameChanges(r.Context(), r.Tenant, firstMs, answer.Changes, versions)
+	return answer, s.nameChanges(r.Context(), r.Tenant, firstMs, answer.Changes, kept)
+}
+
+// isLostPage reports whether a cursor is that of a page which a recovery has lost. Its reader has then been told what the
+// feed no longer knows of, and will not correct.
+func (s *Service) isLostPage(ctx context.Context, tenant string, head *feedHead, number uint64) (bool, error) {
+	if number <= head.Dropped || number == head.Last {
+		return false, nil
+	}
+	_, found, err := feedPages.Get(ctx, s.Catalog, feedPageID(tenant, number))
+	return !found, err
 }
 
 // eachFeedPage visits the pages after one number and up to another, for as long as visit wants more.
@@ -89,20 +105,26 @@ func (c toldChange) shown(id string, page *feedPage) api.StateChange {
 	}
 }
 
-// nameChanges says of each change which server it is of, given its version.
-func (s *Service) nameChanges(ctx context.Context, tenant string, firstMs int64, changes []api.StateChange, versions []string) error {
+// nameChanges says of each change which server it is of. It links no name to a verdict that has been redacted.
+func (s *Service) nameChanges(ctx context.Context, tenant string, firstMs int64, changes []api.StateChange, kept []toldChange) error {
 	found := map[string]*server{}
-	for _, version := range versions {
-		found[version] = nil
+	for _, each := range kept {
+		found[each.Version] = nil
 	}
 	if err := s.findVersions(ctx, s.Catalog.Snapshot(), tenant, firstMs, found); err != nil {
 		return err
 	}
-	for i, version := range versions {
-		change, of := &changes[i], cmp.Or(found[version], &server{})
+	erased, err := removal.ErasedUpTo(ctx, s.Catalog, tenant)
+	if err != nil {
+		return err
+	}
+	for i, each := range kept {
+		change, of := &changes[i], cmp.Or(found[each.Version], &server{})
 		change.Server, change.Region, change.Site, change.Labels = of.Name, of.Region, of.Site, of.Labels
 		if of.Name == "" {
 			change.Server, change.Challenge = api.ErasedServer, ""
+		} else if each.Seq <= erased(of.Name) {
+			change.Challenge = ""
 		}
 	}
 	return nil

@@ -14,6 +14,8 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 )
 
 // news lets some coordinators take a census, and returns the changes after a cursor, which it moves on.
@@ -116,6 +118,62 @@ func TestAFullFeedSaysThatItHasDroppedChanges(t *testing.T) {
 	}
 	assert.Equal(t, []string{"missed", "c > outside flagged", "d > outside flagged"}, r.news(&cursors[0]))
 	assert.Equal(t, []string{"c > outside flagged", "d > outside flagged"}, r.news(&cursors[1]))
+}
+
+func TestAReaderIsToldOnceThatARestoreHasLostChangesThatItHad(t *testing.T) {
+	r, cursor := newRig(t), ""
+	r.enrol("a", "b")
+	r.check("a", honest)
+	r.serve(3 * interval)
+	r.check("b", honest)
+	require.Equal(t, []string{"a > silent stopped flagged"}, r.news(&cursor, r.Service))
+	inBackup, verdicts := cursor, len(r.saved)
+	r.store.Lose(t, func() {
+		r.check("a", honest)
+		require.Equal(t, []string{"a silent > confirmed"}, r.news(&cursor, r.Service))
+	})
+	r.saved = r.saved[:verdicts]
+	r.store.Recover()
+	slow, restarted := cursor, r.coordinator()
+	assert.Equal(t, []string{"missed"}, r.news(&cursor, restarted), "it takes a for confirmed, and the feed has told of its silence")
+	assert.Empty(t, r.news(&cursor))
+
+	r.check("b", casper)
+	assert.Equal(t, []string{"b > outside flagged"}, r.news(&cursor, restarted))
+	assert.Equal(t, []string{"b > outside flagged"}, r.news(&inBackup))
+	assert.Equal(t, []string{"missed", "b > outside flagged"}, r.news(&slow))
+}
+
+func TestANameThatIsErasedAndEnrolledBetweenTwoCensusesBeginsAfresh(t *testing.T) {
+	r, cursor := newRig(t), ""
+	r.enrol("home", "away")
+	r.check("home", casper)
+	r.check("away", casper)
+	require.Len(t, r.news(&cursor, r.Service), 2)
+	for _, name := range []string{"home", "away"} {
+		r.remove(name)
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return r.Forget(t.Context(), tx, cobalt, name) }))
+		r.enrol(name)
+	}
+	r.check("home", honest)
+	r.check("away", casper)
+	assert.Equal(t, []string{"away > outside flagged", "(erased) outside > removed", "(erased) outside > removed"}, r.news(&cursor, r.Service))
+}
+
+func TestTheFeedCitesNoVerdictThatAnErasureUnderALeastAgeTook(t *testing.T) {
+	r, cursor := newRig(t), ""
+	r.enrol("a")
+	for _, check := range []attempt{casper, honest} {
+		r.check("a", check)
+		require.Len(t, r.news(&cursor, r.Service), 1)
+	}
+	erasure, err := (&ledger.Removal{ID: "1", Tenant: cobalt, Subject: entry.SubjectHash(cobalt, "a"), UpTo: 1}).KV()
+	require.NoError(t, err)
+	_, err = r.store.Txn(t.Context(), ledger.Txn{Put: []ledger.KV{erasure}})
+	require.NoError(t, err)
+	feed, err := r.tenant.FleetChanges(t.Context(), "")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"", r.saved[1].ID.String()}, []string{feed.Changes[0].Challenge, feed.Changes[1].Challenge})
 }
 
 func TestThereIsNoFeedUntilTheUpgradeIsFinished(t *testing.T) {

@@ -37,7 +37,7 @@ func (s *Service) Forget(ctx context.Context, tx *catalog.Tx, tenant, subject st
 	}
 	watchers.Put(tx, tenant, struct{}{})        // So the day is ended, which drops the server's memory, even if no other is left.
 	servers.Delete(tx, scoped(tenant, subject)) // With an erasure, this makes the ledger forget that there was such a key.
-	return errors.Join(tx.ForgetChanges(tenant, api.ChangeServer, subject), web.ForgetAnswers(ctx, s.Catalog, tx, tenant, "fleet"))
+	return errors.Join(tx.ForgetChanges(tenant, api.ChangeServer, subject), web.ForgetAnswers(ctx, s.Catalog, tx, tenant, "fleet"), s.forgetTold(ctx, tx, tenant, subject))
 }
 
 // checkRemoved refuses to erase a subject that is still enrolled, and would only be checked again.

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strconv"
@@ -53,6 +54,8 @@ type feedHead struct {
 	// Seq and AtMs are those of the last page's census. No earlier census may follow it.
 	Seq  uint64 `json:"seq"`
 	AtMs int64  `json:"at_ms"`
+	// Erasure says that one has changed lastTold since the last page, so that its teller does not take this head for its own.
+	Erasure bool `json:"erasure,omitzero"`
 }
 
 func feedPageID(tenant string, number uint64) string { return fmt.Sprintf("%s/%020d", tenant, number) }
@@ -78,8 +81,10 @@ func toldID(tenant string, name nameHash) string { return scoped(tenant, strconv
 
 type toldChange struct {
 	told
-	Was       state.Standing `json:"was,omitzero"`
-	Challenge string         `json:"challenge,omitzero"`
+	Was state.Standing `json:"was,omitzero"`
+	// Challenge and Seq are those of its last verdict.
+	Challenge string `json:"challenge,omitzero"`
+	Seq       uint64 `json:"seq,omitzero"`
 }
 
 // A difference is between a census and what has been told. It has no server if that was removed.
@@ -191,7 +196,8 @@ func (s *Service) addPage(ctx context.Context, t *teller, c *census, some []diff
 		change := toldChange{told: told{Version: t.told[d.name].Version}, Was: t.told[d.name].Standing}
 		if d.server != nil {
 			change.told = told{d.server.version(), d.server.standing.Value()}
-			change.Challenge = c.shown(*d.server, "").Challenge
+			cited := d.server.memory().Last.Cited
+			change.Challenge, change.Seq = cited.Challenge, cited.Seq
 		}
 		page.Changes[i] = change
 	}
@@ -252,4 +258,20 @@ func (s *Service) makeRoomInFeed(ctx context.Context, tx *catalog.Tx, tenant str
 		head.Dropped = number
 		return false
 	})
+}
+
+// forgetTold moves what was last told of an erased server away from its name, if its removal has not been told yet. The next
+// census then tells of that, and takes a server that has been given the name meanwhile for a new one.
+func (s *Service) forgetTold(ctx context.Context, tx *catalog.Tx, tenant, name string) error {
+	id := toldID(tenant, xxhash.Sum64String(name))
+	last, found, err := lastTold.Get(ctx, s.Catalog, id)
+	if err != nil || !found {
+		return err
+	}
+	head, _ := feedHeads.Read(tx, tenant)
+	head.Erasure = true
+	feedHeads.Put(tx, tenant, head)
+	lastTold.Delete(tx, id)
+	lastTold.Put(tx, toldID(tenant, rand.Uint64()), last)
+	return nil
 }
