@@ -187,6 +187,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A second reading of cells and the on-call tools](review-cells-and-on-call.md)
 - [A review of resting verifiers, credits and the streaming checker](review-rest-and-credits.md)
 - [A review of restarts, slices, and late changes to checks](review-restarts-and-checks.md)
+- [A second reading of large fleets and the feed of changes](review-million-servers.md)
 - [Restarting 400 verifiers](rolling-verifiers.md)
 - [A feed of servers' changes](server-changes.md)
 - [What a check costs, by each way in](ways-in.md)
