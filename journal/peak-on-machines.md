@@ -31,3 +31,7 @@ No cheater passed, and every answer was checked.
 - A thousand verifiers cost far more than 400, on the same twelve machines.
 
 `full-coordinators`, with one core for each coordinator and 18,000 asks a second, gave 7,386 verdicts a second with three and 12,992 with six. That is 1.76 times, where the mark is 1.8.
+
+## The second question
+
+Why do coordinators with idle cores queue for 11 ms, and what costs 992 µs with a thousand verifiers? Neither shows at the rates that one machine can play. The same 27 machines can give a trace and a profile.
