@@ -27,7 +27,7 @@ No cheater passed, and every answer was checked.
 - **Every mark of the peak was missed.** The roll call gains 20 ms, and other stages give back 8 of them. The new run alone was being profiled.
 - Coordinators use more CPU than 0.5.1's, where the mark is 0.6 times. The profile is flat: checking reports' signatures takes 23%, issuing 15%, signing 11%, system calls 11% and the judge 8%.
 - Two coordinators took most of the load, at about 4 cores each, since clients keep to the nearest zone.
-- The refusals were all for full verifiers, in seconds when the lab's links were late too. Those machines had idle cores, so the hosts are the likely cause.
+- The refusals were all for full verifiers, in seconds when the lab's links were late too.
 - A thousand verifiers cost far more than 400, on the same twelve machines.
 
 `full-coordinators`, with one core for each coordinator and 18,000 asks a second, gave 7,386 verdicts a second with three and 12,992 with six. That is 1.76 times, where the mark is 1.8.
@@ -35,3 +35,12 @@ No cheater passed, and every answer was checked.
 ## The second question
 
 Why do coordinators with idle cores queue for 11 ms, and what costs 992 µs with a thousand verifiers? Neither shows at the rates that one machine can play. The same 27 machines can give a trace and a profile.
+
+**The cores were not idle. That was a wrong guess,** made from the product's own CPU time. The tunnels and their kernel work take about two more cores on a busy coordinator's machine, at a higher priority.
+Those two machines were 71 and 76% busy, and the verifiers' 78 to 87%. At 3363513c the run gave 100 and 245 ms, missed 378 in a million, and confirmed 92.9% of the provable. Commit took 15.5 ms, so the first run's 18.8 was no regression.
+
+A thousand verifiers missed 14,955 in a million. There 8% of a coordinator's time went to judging submissions a second time, which adds load just when verifiers are late.
+
+## The third question
+
+What is the wait when no machine is full? That takes twelve coordinators, 28 machines of verifiers, and replicas with 8 cores: 49 machines in all.
