@@ -44,3 +44,22 @@ A thousand verifiers missed 14,955 in a million. There 8% of a coordinator's tim
 ## The third question
 
 What is the wait when no machine is full? That takes twelve coordinators, 28 machines of verifiers, and replicas with 8 cores: 49 machines in all.
+
+Again one run each, with 3363513c. No machine was over about 70% busy, but hosts took up to a third of some machines' time, and 44% of one load machine's in the last run.
+
+| `three-sites --coordinators 12` | 0.5.1 | 3363513c | The same, with 1,000 verifiers |
+|---|---|---|---|
+| The wait at p50 and p99, ms | 86, 175 | 83, 157 | 94, 3,568 |
+| Missed in a million | 20 | 13 | 63,549 |
+| Confirmed, of the provable | 96.5% | 96.6% | 94.9% |
+| Asking at p50, and of that in the coordinator | 5.5, 0.4 | 7.5, 0.6 | 9.8, 0.9 |
+| Submitting at p50 | 53.9 | 47.4 | 52.7 |
+| The roll call, mean | 26.8 | 14.9 | 15.6 |
+| Saving, and of that the commit, mean | 20.4, 13.5 | 23.5, 14.1 | 25.4, 12.9 |
+| CPU a check of coordinators, replicas and verifiers, µs | 846, 224, 1,797 | 859, 241, 1,661 | 1,257, 241, 2,039 |
+
+- **The target for misses is met with 400 verifiers. The wait and the CPU marks are not.**
+- Under load a round trip between two machines of one zone takes 5 to 9 ms, as asking and saving both show. A check makes five, so about 30 ms of the p50 is probably the tunnels. One machine at a tenth of the rate gives 47 and 102 ms.
+  Those trips are 2 to 3 ms longer than 0.5.1's, perhaps because the roll calls' datagrams load the tunnels.
+- Twelve coordinators use more CPU a check than six, so much of it is still paid for each coordinator and verifier.
+- With a thousand verifiers nearly all misses were late verdicts, and asking took 3.2 s at p99. The starved load machine may be the cause. That was not examined.
