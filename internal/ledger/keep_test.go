@@ -89,6 +89,7 @@ func testASlowMarksDiskIsNotTheLedgersWait(t *testing.T) {
 	c := keeping(t, cluster, disk.fs())
 	save(t, c, proposal(c, "north", "ann"))
 	c.Load()
+	require.False(t, c.Hindered())
 	disk.fault.Store(new(func() error { return sleep.For(t.Context(), slowSync) }))
 	began := time.Now()
 	save(t, c, proposal(c, "north", "bob"))
@@ -96,6 +97,7 @@ func testASlowMarksDiskIsNotTheLedgersWait(t *testing.T) {
 	load := c.Load()
 	require.Equal(t, 1, load.Served)
 	require.Less(t, load.Wait, slowSync/2)
+	require.True(t, c.Hindered(), "its refusals must not speak for other coordinators")
 }
 
 func TestNoVerdictIsReturnedWithoutItsMark(t *testing.T) {
