@@ -97,6 +97,9 @@ func testASlowMarksDiskIsNotTheLedgersWait(t *testing.T) {
 	load := c.Load()
 	require.Equal(t, 1, load.Served)
 	require.Less(t, load.Wait, slowSync/2)
+	for range 3 { // One slow sync does not make a disk slow.
+		save(t, c, proposal(c, "north", "bob"))
+	}
 	require.True(t, c.Hindered(), "its refusals must not speak for other coordinators")
 }
 
