@@ -34,7 +34,7 @@ Browsers at the peak had a p99 of 107 ms, where the target is 100. The earlier 2
 
 - `headroom` at 0.3 times its rates, on two coordinators with two cores each, gave about 13,300 verdicts a second. At over 1.5 times that, each second's p99 was 101 to 261 ms, and the small tenant got all of its own.
   The last three seconds had 10,400 to 11,000, which is under 85% of that rate. Refusing 19,000 asks a second takes CPU too. The highest step with few refusals was 11,000.
-- The capped stampede and `zones` are in [the manual](../docs/performance.md#room-overload-and-faults). The stampede's second second after the stall had 60% of the capacity, where 775436e had 89%.
+- The capped stampede and `zones` are in [the table below](#room-overload-and-faults). The stampede's second second after the stall had 60% of the capacity, where 775436e had 89%.
 
 ### The full shape (20e86d7, 422 machines, once)
 
@@ -81,3 +81,15 @@ These two rules [have been replaced](onset.md).
 
 A budget comes only after waits have been seen, and by then a flood has queued more than callers wait for. A coordinator now also refuses a flood, of twice what it is known to serve, while over half a second's work is open.
 The drill `rush` then passed three times of three. With that rule in place of the one of three times what is served, it failed three times of three, so both stay. Without the condition of a flood it refused 2 to 4% under a step of delay in the simulation, and at 1.25 times 1.7% after a pause.
+
+## Room, overload and faults
+
+Each is one run on separate machines.
+
+| Scenario | Result |
+|---|---|
+| `headroom` in shorter steps, with `--window 32MiB` and 12 coordinators, on 105 machines | One tenant gets 72,000 verdicts a second with nothing refused, and a p99 of 126 to 148 ms in four seconds of five. At 100,000, 99.98% get verdicts, and each second's p99 is 240 to 880 ms. Packing keeps up |
+| `stampede --scale 0.5 --coordinators 4`, with replicas capped at 200 Mbit/s | Of 30,000 asks a second, 15,300 got verdicts, and 14,800 in the worst second. Each second's p99 was 140 to 240 ms. The first two seconds after the stall had 7,600 and 9,100 |
+| `zones` in 52 s, with real delays | Nothing was refused. The longest pause was 480 ms |
+| The peak, while all that replicas send takes 60 ms longer | All get verdicts. Submitting takes up to 1.1 s for three seconds, and then 215 ms |
+| The same with 10 ms and 1% lost, or with 50 ms of jitter | All get verdicts. Submitting takes about 47 ms, or 154 |

@@ -1,6 +1,8 @@
 # What the fixes of 0.6.0 cost
 
-**These runs do not settle it.** Both releases overloaded the machine, and runs of one program differ far more than the programs do. No run met the target for the wait, and none confirmed a cheater or broke a promise.
+[The last section](#near-the-release) has the newest runs.
+
+**The first runs do not settle it.** Both releases overloaded the machine, and runs of one program differ far more than the programs do. None of them met the target for the wait, and none confirmed a cheater or broke a promise.
 
 ## Method
 
@@ -125,3 +127,81 @@ Each side ran three times at `--scale 0.3`, which is 930 checks a second, on 27 
 
 Nearly all of the gain is [the restart beside an absent replica](restart-beside-a-dead-replica.md). With hedging clients, 0.5.1 too missed nothing while a coordinator's disk or link was slow.
 The first new run, on a busy host, confirmed under 95% of the provable, so its 11 does not meet the target.
+
+## Near the release
+
+Measured by one engineer, a model. Unused verifiers [now rest](fleet-cost.md) and admission is new, so the question was whether `bad-night` had got worse. It has not.
+
+0.5.1 and the new side took turns three times, 0.5.1 first and with no warm-up, both under the new side's lab (`--program`). Each of the two comparisons had one fresh AMD EPYC virtual machine with 32 cores.
+Every run is here. No cheater was confirmed, and no promise broken.
+
+### b2103207
+
+This is before [the review's fixes of resting](review-rest-and-credits.md). These two scenarios were not run again with them.
+The cores' wait for their host was 1,259, 5 and 469 s in 0.5.1's turns, and 4, 97 and 114 s in the new side's. **That favours the new side.** The fair pair is 0.5.1's second run and the new side's first.
+
+| `three-sites --scale 0.1 --seconds 25`, 1,795 a second | 0.5.1 | b2103207 |
+|---|---|---|
+| The wait at p50, ms | 113, 45.7, 51.5 | 41.4, 40.7, 40.5 |
+| At p99 | 255, 100, 107 | 94.2, 93.5, 93.2 |
+| Submitting at p50 | 67.5, 27.8, 31.6 | 23.6, 23.1, 23.0 |
+| Missed in a million | 0, 0, 0 | 0, 0, 0 |
+| Confirmed, % of the provable | 87.75, 98.21, 97.56 | 98.34, 98.34, 98.44 |
+| Coordinators' CPU a check, µs | 2,409, 2,880, 2,801 | 2,641, 2,789, 2,691 |
+| Replicas' | 1,213, 1,540, 1,418 | 1,756, 1,860, 1,822 |
+| Verifiers' | 5,332, 4,447, 4,510 | 3,757, 3,843, 3,584 |
+| The proxies' lateness at p99, ms | 7.5, 2.0, 2.2 | 0.9, 0.7, 0.6 |
+
+In the fair pair the product gains 4 ms at p50 and 6 at p99. Verifiers use 16% less CPU, and replicas 14% more.
+0.5.1 itself waits about 20 ms less than under the lab of 4a96b382, so most of the fall since then came from the machine, or from the lab with its client and prover, and not from the nodes.
+
+| `bad-night --scale 0.3`, 929 a second | 0.5.1 | b2103207 |
+|---|---|---|
+| Missed in a million while a majority ran | 112,260, 112,323, 112,168 | 0, 0, 0 |
+| Missed in a million, in all | 150,945, 150,751, 150,812 | 3,722, 4,475, 4,698 |
+| The longest pause, s | 16.28, 16.27, 16.28 | 1.16, 1.18, 1.22 |
+| The pause when the leader's disk slows, ms | 322, 555, 603 | 292, 292, 340 |
+| The pause when the leader is killed, ms | 102, 107, 118 | 99, 138, 119 |
+| Confirmed, % of the provable | 77.13, 86.17, 84.06 | 99.37, 98.81, 99.24 |
+| The same in the worst fault's window | 0, 0, 0 | 94.00, 93.36, 98.00 |
+| The same in the worst of a verifier's six pauses | 10.86, 88.23, 77.58 | 94.00, 94.00, 98.00 |
+| The wait at p50, ms | 67.0, 33.6, 42.9 | 29.1, 30.0, 30.9 |
+| At p99, with the faults | endless each time | 704, 744, 748 |
+| Coordinators' CPU a check, µs | 3,854, 3,458, 3,886 | 2,983, 3,179, 3,236 |
+| Replicas' | 2,610, 2,746, 2,856 | 3,146, 3,213, 3,222 |
+| Verifiers' | 4,328, 3,209, 3,741 | 2,691, 2,849, 2,902 |
+| The proxies' lateness at p99, ms | 7.0, 0.7, 2.5 | 0.3, 1.2, 0.8 |
+
+Each run has about 93,850 honest checks with a majority. Two new runs had a window under 95%: both the first pause of a verifier, and the second also a coordinator's slow disk.
+That window had 99.4% in the other two runs, and the cause was not examined.
+
+### 1e3c32d9
+
+| `hot-five --seconds 40`, 18,052 a second | 0.5.1 | 1e3c32d9 |
+|---|---|---|
+| The wait outside faults at p50, ms | 616, 130, 88.5 | 216, 115, 77.2 |
+| At p99 | endless, endless, 184 | endless, 239, 161 |
+| Verdicts a second | 15,924, 17,786, 18,048 | 15,701, 17,995, 18,083 |
+| Missed in a million | 204,532, 12,796, 171 | 109,628, 4,083, 587 |
+| Asks refused because the verifiers were full | 66,330, 8,129, 113 | 69,439, 2,597, 370 |
+| Checks missed while cpr-1 was paused, of about 90,500 | 4,475, 0, 104 | 14,923, 1,064, 357 |
+| The same while den-1 was dead, of about 91,500 | 7,221, 0, 0 | 17,724, 0, 0 |
+| Confirmed, % of the provable | 68.58, 83.72, 86.72 | 70.07, 85.50, 85.58 |
+| Coordinators' CPU a check, µs | 311, 291, 288 | 328, 302, 298 |
+| Replicas' | 102, 91, 93 | 94, 93, 96 |
+| Verifiers' | 602, 554, 524 | 594, 521, 498 |
+| The cores' wait for their host, s | 40, 5, 1 | 76, 2, 2 |
+
+**Both releases miss 100 ms, and 100 in a million, in every run.** Each run had a shorter median wait than the one before it, whichever program ran, so the machine drifted and these do not rank the two.
+In each pair the new side missed more while cpr-1 was paused. That was not examined. Almost nobody is confirmed while den-1 is dead, which is most of the shortfall in the four better runs.
+
+`homes --scale 0.5 --seconds 10` ran on the new side only, with 2,864 honest checks. None was missed, and **none was confirmed**.
+
+| | `--map broadband` | `--map mobile` |
+|---|---|---|
+| The proven distance from the region at p50, km | 1,447, 1,447, 1,443 | 4,143, 4,110, 4,127 |
+| At p99 | 2,261, 2,279, 2,275 | 6,004, 5,988, 5,950 |
+| Provers outside that prove as little as that p99, % | 70.1 each time | 100 each time |
+| Relays that do, % | 39.1, 39.2, 39.1 | 54.0, 53.9, 53.9 |
+| The wait at p50, ms | 102, 100, 102 | 219, 218, 219 |
+| At p99 | 176, 182, 179 | 344, 349, 353 |
