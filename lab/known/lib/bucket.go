@@ -11,6 +11,7 @@ import (
 	"io"
 	"log"
 	"net/http"
+	"net/url"
 	"os"
 	"path"
 	"strings"
@@ -38,7 +39,7 @@ func main() {
 
 func serve(w http.ResponseWriter, r *http.Request, content []byte) error {
 	_, name, _ := strings.Cut(r.URL.Path[1:], "/")
-	file := path.Join("bucket", path.Base(name))
+	file := path.Join("bucket", url.PathEscape(name))
 	stored, missing := os.ReadFile(file)
 	switch match := r.Header.Get("If-Match"); {
 	case r.URL.Query().Has("versions"):
@@ -70,8 +71,8 @@ func list(w io.Writer, prefix string) error {
 	files, err := os.ReadDir("bucket")
 	fmt.Fprint(w, "<ListBucketResult>")
 	for _, file := range files {
-		if strings.HasPrefix(file.Name(), prefix) {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", file.Name())
+		if name, _ := url.PathUnescape(file.Name()); strings.HasPrefix(name, prefix) {
+			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", name)
 		}
 	}
 	fmt.Fprint(w, "</ListBucketResult>")
