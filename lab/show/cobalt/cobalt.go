@@ -113,7 +113,7 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 	o.fit(len(servers), cores)
 	fmt.Fprintf(out, "      with %.0f cores to spare: --interval %v --spread %v --slow %v\n", cores, o.interval, o.spread, o.slow)
 	s := &show{
-		options: o, crowd: newCrowd(math.MaxInt32, math.MaxInt32), servers: servers, out: out, log: slog.New(slog.NewJSONHandler(log, nil)), dir: dir,
+		options: o, crowd: newCrowd(math.MaxInt32, math.MaxInt32, o.interval), servers: servers, out: out, log: slog.New(slog.NewJSONHandler(log, nil)), dir: dir,
 		links: map[string]*load.Generator{}, firstDay: time.Now().UTC().Truncate(24 * time.Hour),
 	}
 	if s.Sandbox, err = sandbox.Start(ctx, o.program, dir, sandbox.Config{

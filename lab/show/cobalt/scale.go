@@ -94,7 +94,7 @@ func (s *show) subdivide(ctx context.Context) (err error) {
 		each.balanced = float64(i%100) < 100*s.balanced
 		placed[each.stated.Name]++
 	}
-	s.crowd = newCrowd(handshakesOnCore*runtime.GOMAXPROCS(0), mostConnected)
+	s.crowd = newCrowd(handshakesOnCore*runtime.GOMAXPROCS(0), mostConnected, s.interval/2)
 	if s.crowd.balancer, err = client.New(client.Config{URLs: s.URLs, RootCAs: s.Roots(), Unbatched: true}); err == nil {
 		context.AfterFunc(ctx, s.crowd.balancer.Close)
 	}
@@ -271,7 +271,7 @@ func (s *show) judgeAll(ctx context.Context) error {
 	}
 	s.expect(len(status.Servers) == len(s.servers), "listed %d servers in %v, after %d verdicts", len(status.Servers), since(began), status.Seq)
 	honest, misplaced, states := map[string]int{}, map[string]int{}, statesOf(&status)
-	var alarms, fooled int
+	var alarms, heldBack, fooled int
 	for _, each := range s.servers {
 		if state := states[each.name]; each.misplaced() {
 			misplaced[labelOf(state)]++
@@ -279,9 +279,13 @@ func (s *show) judgeAll(ctx context.Context) error {
 		} else if each.cheat == "" {
 			honest[labelOf(state)]++
 			alarms += count(state.Flagged)
+			heldBack += count(state.Flagged && state.State == api.StateSilent && each.heldBack.Load())
 		}
 	}
 	s.expect(alarms == 0, "%d honest servers are flagged: %v", alarms, honest)
+	if heldBack > 0 {
+		s.figure("%d of those are silent, and the lab kept their agents from calling for over half an interval: give it fewer servers or more cores", heldBack)
+	}
 	s.expect(fooled == 0, "%d misplaced servers were ever confirmed: %v", fooled, misplaced)
 	return nil
 }

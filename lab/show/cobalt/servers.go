@@ -32,14 +32,17 @@ const (
 
 // A crowd makes agents take turns at what each would have to itself on a real server: CPU for a handshake, and a descriptor.
 // Without turns, a stall of this process looks to every agent like silent coordinators, and each opens several more connections.
+// With them, slow calls hold up other agents, of which the service sees nothing. See journal/bugs/silent-in-overload.md.
 type crowd struct {
 	handshakes, connections chan struct{}
+	// An agent that waits for longer than patience is held back.
+	patience time.Duration
 	// balancer keeps its connections open, as a load balancer that ends agents' TLS would.
 	balancer *client.Client
 }
 
-func newCrowd(handshakes, connections int) *crowd {
-	return &crowd{handshakes: make(chan struct{}, handshakes), connections: make(chan struct{}, connections)}
+func newCrowd(handshakes, connections int, patience time.Duration) *crowd {
+	return &crowd{handshakes: make(chan struct{}, handshakes), connections: make(chan struct{}, connections), patience: patience}
 }
 
 // server is one emulated server and its real agent.
@@ -59,6 +62,8 @@ type server struct {
 	stop    context.CancelFunc
 	// withholds has it leave out the reports of Frankfurt's verifiers, and all of a follow-up's.
 	withholds atomic.Bool
+	// heldBack says that the crowd has once kept its agent from calling for so long that it may turn silent.
+	heldBack atomic.Bool
 	// measured is the machine that answered its last challenge, and confirmed the last whose data was confirmed.
 	measured  *load.Machine
 	confirmed atomic.Pointer[load.Machine]
@@ -90,6 +95,7 @@ func (s *server) ServiceTime(ctx context.Context) (api.ServiceTime, error) {
 	if s.asked.IsZero() {
 		s.asked = time.Now()
 	}
+	late := time.AfterFunc(s.crowd.patience, func() { s.heldBack.Store(true) })
 	if !s.connected {
 		s.crowd.connections <- struct{}{}
 		s.connected = true
@@ -98,6 +104,7 @@ func (s *server) ServiceTime(ctx context.Context) (api.ServiceTime, error) {
 		s.crowd.handshakes <- struct{}{}
 		defer func() { <-s.crowd.handshakes }()
 	}
+	late.Stop()
 	return s.Client.ServiceTime(ctx)
 }
 

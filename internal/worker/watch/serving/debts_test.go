@@ -94,16 +94,19 @@ func TestAHostEarnsNoExcuse(t *testing.T) {
 		},
 	} {
 		for _, asker := range []string{"db", "web"} {
-			r := newRig(t, 60)
-			r.untilMoment()
-			s, _ := r.Server(nil, cobalt, asker)
-			try(r, s)
-			gone, hangUp := context.WithCancel(t.Context())
-			hangUp()
-			_, _, _ = r.one.Issue(gone, s, r.dateMs)
-			r.one.unready = nil
-			r.pass(slowestBeat)
-			assert.Empty(t, r.all(), name)
+			for _, probed := range []error{nil, errUnforeseen} {
+				r := newRig(t, 60)
+				r.untilMoment()
+				r.one.unanswered = probed
+				s, _ := r.Server(nil, cobalt, asker)
+				try(r, s)
+				gone, hangUp := context.WithCancel(t.Context())
+				hangUp()
+				_, _, _ = r.one.Issue(gone, s, r.dateMs)
+				r.one.unready = nil
+				r.pass(slowestBeat)
+				assert.Empty(t, r.all(), name)
+			}
 		}
 	}
 }

@@ -39,6 +39,10 @@ type uptime struct {
 	Slots  map[string]int64 `json:"slots,omitzero"`
 }
 
+func newUptime(atMs, dueMs int64) uptime {
+	return uptime{AtMs: atMs, DueMs: dueMs, Open: map[string]int64{}, Loaded: map[string]int64{}, Slots: map[string]int64{}}
+}
+
 // since returns the map for one of the refusalKinds.
 func (p *uptime) since(kind outageKind) map[string]int64 {
 	switch kind {
@@ -48,6 +52,19 @@ func (p *uptime) since(kind outageKind) map[string]int64 {
 		return p.Slots
 	}
 	return p.Open
+}
+
+// with returns a copy that has more refusals, each dated no later than the entry.
+func (p *uptime) with(unserved map[refusal]int64) uptime {
+	next := newUptime(p.AtMs, p.DueMs)
+	for _, kind := range refusalKinds {
+		maps.Copy(next.since(kind), p.since(kind))
+	}
+	for each, fromMs := range unserved {
+		since := next.since(each.kind)
+		since[each.area] = min(fromMs, cmp.Or(since[each.area], p.AtMs))
+	}
+	return next
 }
 
 // refusal is one way in which an area was not served.
@@ -126,6 +143,10 @@ func (p *Recorder) record(ctx context.Context) error {
 	if !p.reachable(ctx) { // Either another coordinator serves, or no uptime is recorded.
 		p.cuts = nil
 		p.away = true
+		if hasNews {
+			return p.recordFailures(ctx, failed)
+		}
+		p.debts.putBack(failed)
 		return nil
 	}
 	unserved := p.unserved(ctx, failed)
@@ -147,6 +168,25 @@ func (p *Recorder) record(ctx context.Context) error {
 	p.wroteMs = p.Catalog.SteadyMs()
 	p.away = false
 	p.cuts = nil
+	return nil
+}
+
+// recordFailures adds failures to the last uptime entry, and leaves its times as they are. It is for a coordinator that has
+// failed its probe, as one that is short of CPU does. Agents that it still answers stay with it, so no other sees them refused.
+func (p *Recorder) recordFailures(ctx context.Context, failed failures) error {
+	err := p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		unserved := maps.Clone(failed.areas)
+		p.putLost(tx, failed.slots, unserved)
+		if last, known := uptimes.Read(tx, uptimeID); known && len(unserved) > 0 {
+			uptimes.Put(tx, uptimeID, last.with(unserved))
+		}
+		return nil
+	})
+	if err != nil {
+		p.debts.putBack(failed)
+		return err
+	}
+	p.wroteMs = p.Catalog.SteadyMs()
 	return nil
 }
 
@@ -242,7 +282,7 @@ func recordEpoch(tx *catalog.Tx, nowMs int64) {
 // write dates each new refusal from the last entry, or from its time in unserved if that is earlier.
 func (p *Recorder) write(tx *catalog.Tx, last uptime, unserved map[refusal]int64) {
 	now := max(p.Catalog.SteadyMs(), last.AtMs)
-	next := uptime{AtMs: now, DueMs: now + (2*p.beat() + TickEvery).Milliseconds(), Open: map[string]int64{}, Loaded: map[string]int64{}, Slots: map[string]int64{}}
+	next := newUptime(now, now+(2*p.beat()+TickEvery).Milliseconds())
 	for each, fromMs := range unserved {
 		next.since(each.kind)[each.area] = min(last.AtMs, fromMs)
 	}

@@ -106,3 +106,42 @@ func TestBeforeVersion2ALeapThatIsUndoneExcusesNoLaterTime(t *testing.T) {
 	r.pass(time.Minute)
 	assert.True(t, covers(r.all(), r.nowMs()), "outages are recorded again")
 }
+
+// An agent keeps to a coordinator that answers, and takes a refusal for full verifiers to no other.
+func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
+	for _, v := range []version.Cluster{version.V1, version.Newest} {
+		r := newRigAt(t, v, 60)
+		r.two.unanswered = errUnforeseen
+		r.two.refusal = errFull
+		for range 3 {
+			r.untilMoment()
+			refusedMs := r.nowMs()
+			for _, s := range []*Server{r.web, r.db} {
+				_, err := r.two.ask(s)
+				require.Error(t, err)
+			}
+			r.pass(slowestBeat)
+			assert.True(t, covers(r.excuses(excuse.Refusing, ""), refusedMs))
+			assert.Equal(t, v != version.V1, covers(r.excuses(excuse.Down, r.db.Stamp), refusedMs))
+			r.endSlot()
+		}
+		assert.Equal(t, v == version.V1, len(r.excuses(excuse.LostSlots, "")) > 0)
+		assert.Empty(t, r.excuses(excuse.Down, ""))
+		assert.False(t, covers(r.excuses(excuse.Refusing, ""), r.nowMs()), "the other's next entry ends it")
+	}
+}
+
+func TestRecordingARefusalIsNoUptime(t *testing.T) {
+	r := newRig(t, 60)
+	r.one.unanswered, r.two.unanswered = errUnforeseen, errUnforeseen
+	r.two.refusal = errFull
+	fromMs := r.nowMs()
+	for range 12 {
+		_, err := r.two.ask(r.web)
+		require.Error(t, err)
+		r.pass(slowestBeat / 2)
+	}
+	down := r.excuses(excuse.Down, "")
+	require.Len(t, down, 1)
+	assert.True(t, covers(down, fromMs) && covers(down, r.nowMs()))
+}
