@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ type census struct {
 	summary api.FleetStatus
 	// bySite has the servers of each of the summary's Sites, by name.
 	bySite [][]counted
+	sites  []*site
 	size   int
 	// It was taken at atMs, and the next is due at dueMs.
 	atMs, dueMs int64
@@ -50,6 +52,28 @@ type site struct {
 	region, name string
 	position     api.Point
 	servers      []*server
+	// stampHashes has one for each server. Going through them is far quicker than through the servers, which are all over the heap.
+	stampHashes []uint32
+}
+
+var stampSeed = maphash.MakeSeed()
+
+func stampHash(stamp string) uint32 { return uint32(maphash.String(stampSeed, stamp)) }
+
+// namesOf returns the names of the servers that had some stamps, and perhaps of a few others.
+func (c *census) namesOf(stamps map[string]bool) (names []string) {
+	wanted := make(map[uint32]bool, len(stamps))
+	for stamp := range stamps {
+		wanted[stampHash(stamp)] = true
+	}
+	for _, at := range c.sites {
+		for i, hash := range at.stampHashes {
+			if wanted[hash] {
+				names = append(names, at.servers[i].Name)
+			}
+		}
+	}
+	return names
 }
 
 func bySiteName(a, b *site) int {
@@ -104,7 +128,7 @@ func (f *fold) census() *census {
 	for _, each := range f.sites {
 		all = append(all, each.servers...)
 	}
-	c := &census{size: len(all), atMs: f.nowMs, calendar: f.calendar}
+	c := &census{sites: f.sites, size: len(all), atMs: f.nowMs, calendar: f.calendar}
 	c.summary = api.FleetStatus{Tenant: f.tenant, At: f.calendar.date(f.nowMs), Seq: f.Seq, Tally: newTally()}
 	for _, o := range joinListed(outagesIn(f.record.Open, span{0, never}, f.tenant)) {
 		c.summary.Outages = append(c.summary.Outages, o.shown(f.calendar))
@@ -227,6 +251,13 @@ func sitesOf(enrolments map[string]*server) (joined []*site) {
 			joined = append(joined, each)
 		}
 	}
-	parallel.Each(joined, func(i int, _ **site) { slices.SortFunc(joined[i].servers, byName) })
+	parallel.Each(joined, func(i int, _ **site) {
+		at := joined[i]
+		slices.SortFunc(at.servers, byName)
+		at.stampHashes = make([]uint32, len(at.servers))
+		for j, s := range at.servers {
+			at.stampHashes[j] = stampHash(s.Stamp)
+		}
+	})
 	return joined
 }

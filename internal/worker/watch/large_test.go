@@ -65,6 +65,30 @@ func TestALargeFleetsStatusIsRecentAndSaysHowRecent(t *testing.T) {
 	assert.Equal(t, "outside", r.state("a"))
 }
 
+func TestAnOldCensusChangesNoStatement(t *testing.T) {
+	r := newRig(t)
+	r.largeFleet = 2
+	fromMs := r.NowMs()
+	r.enrol("kept", "edited", "removed", "returned")
+	taken, err := r.censusOf(t.Context(), cobalt)
+	require.NoError(t, err)
+	kept, _ := servers.Get(r.Catalog.Snapshot(), scoped(cobalt, "kept"))
+	assert.Contains(t, taken.namesOf(map[string]bool{kept.Stamp: true}), "kept")
+
+	r.serve(interval)
+	r.change("edited", api.ServerChange{IntervalSeconds: 300})
+	r.remove("removed")
+	r.remove("returned")
+	r.enrol("returned", "added")
+	r.serve(interval)
+	with, err := r.statement(t.Context(), cobalt, "", fromMs, r.NowMs())
+	require.NoError(t, err)
+	require.Same(t, taken, r.follower(cobalt).census.Swap(nil))
+	without, err := r.statement(t.Context(), cobalt, "", fromMs, r.NowMs())
+	require.NoError(t, err)
+	assert.Equal(t, without, with)
+}
+
 func TestAServerThatDoesNotPollHasUntilItsNextCheckToLearnOfAShorterInterval(t *testing.T) {
 	r := newRig(t)
 	r.largeFleet = 1

@@ -227,6 +227,13 @@ func (s *Service) findVersions(ctx context.Context, snapshot *catalog.Snapshot, 
 			left--
 		}
 	}
+	if last := s.follower(tenant).census.Load(); last != nil { // It says only where to look first, so it may be of any age.
+		for _, name := range last.namesOf(stamps) {
+			if current, found := servers.Get(snapshot, scoped(tenant, name)); found {
+				visit(name, current)
+			}
+		}
+	}
 	for id, current := range servers.All(snapshot, scoped(tenant, "")) {
 		if visit(id, current); left == 0 {
 			return nil
