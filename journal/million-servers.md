@@ -46,7 +46,7 @@ The old code (10015333) had its quotas lifted, and was given lists of 5,000.
 - The first run with agents collapsed, at 250,000 every 75 s. They share one process, so when that stalled each took its coordinator for silent, and opened connections to the others,
   until the lab had no descriptors. In `regionlab fleet scale` they now take turns at handshakes.
 - The world's 400 verifiers and 34 sites were to be used. On 32 cores they carried only 1,900 checks a second, where a million servers make 3,700. Verifiers took 6.3 cores, links 4.5, agents 6.9
-  and coordinators 6.0. Agents fell behind, and 6,287 of 200,000 honest servers were flagged as silent.
+  and coordinators 6.0. Agents fell behind, and 6,287 of 200,000 honest servers were flagged as silent. Small runs [point to the lab](bugs/silent-in-overload.md).
 
 ## The million
 
@@ -63,6 +63,15 @@ One run of `regionlab fleet scale --balanced 0.75 --slow 4` at 36dd3665, on 32 c
 | States after a restart | 10 s | **Missed:** 82 s. The worker has a low priority, and the machine was nearly full |
 | Ten moved servers are in the feed | 10 min | 6 min 42 s |
 | Honest servers that are flagged | None | **Not known.** The run's time ended after 805 s, while the million was being listed |
+
+## Profiles afterwards
+
+Another engineer (a model) profiled 100,000 servers on the tests' ledger, and left out that ledger's own time.
+
+Of a statement for ten servers, 98% went on going through all servers for the ten stamps. The census now has a hash of each stamp, which says where to look first, for 4 bytes a server.
+That took a statement from 52 ms of CPU to 2.3 ms, in one run of 90 statements each. It was not run with a million. One that needs a former version, or a server newer than the census, still goes through all.
+
+A restart with no verdicts to read had no single large cause, and was not changed.
 
 ## Left
 
