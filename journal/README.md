@@ -191,6 +191,9 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Restarting 400 verifiers](rolling-verifiers.md)
 - [A feed of servers' changes](server-changes.md)
 - [What a check costs, by each way in](ways-in.md)
+- [Backing up all the time](continuous-backup.md)
+- [A manual in the field's words](plain-manual.md)
+- [Second reading: continuous backups, and long histories](review-backups-and-history.md)
 - [Speed beside 0.5.1](performance-0.6.0.md)
 - Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md),
   [late lists](review-late-lists.md), [the roll call](review-roll-call.md), [promises and copies](review-promises-and-copies.md), [the sportsbook](review-sportsbook.md)

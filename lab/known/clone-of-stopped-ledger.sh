@@ -14,7 +14,8 @@ stop l1 l2 l3
 cp -a data real
 cp -a bucket before
 start l1 l2 l3
-must erase keep-me
+# One request, which waits for the archive. Repeats would each be an erasure, and a burst of those is purged minutes apart.
+post $C1/v1/audit/erasures -d '{"subject":"keep-me"}' -H "Idempotency-Key: $(openssl rand -hex 16)" --retry 12 --retry-delay 1 -o erasure.json
 within 60 purged || holds "the clone did not purge the archive"
 for pack in before/*.pack; do
 	cmp -s $pack bucket/${pack#*/} || shows "the clone rewrote the real ledger's only copy of a verdict"
