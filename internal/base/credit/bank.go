@@ -40,6 +40,8 @@ const (
 	Life = time.Second
 	// A rush brings over so many times the known capacity, and leastRush more.
 	rush, leastRush = 1.15, 100
+	// A flood brings over so many times the known capacity.
+	flood = 4
 	// A wait grows once it has risen in so many steps in a row. A pause or a longer route raises it only once.
 	growingSteps = 3
 	// mostShare of the capacity is handed out as the last of a queue goes.
@@ -72,6 +74,7 @@ const (
 //
 //	open     -> draining  when the resource is overloaded
 //	draining -> probing   when the queue has gone, or refusing has not shortened the wait
+//	draining -> open      instead, if the queue went by itself, or the demand has fitted for liftAfter
 //	probing  -> draining  when the resource is overloaded
 //	probing  -> open      when the demand has fitted for liftAfter
 //
@@ -117,6 +120,9 @@ func (b *Bank) Claim(now time.Duration, user uint64, claim Claim) Grant {
 	}
 	return b.grant(claim)
 }
+
+// Stalled notes that the resource has served nothing for over LongestPause. A queue that this leaves is drained at once.
+func (b *Bank) Stalled() { b.stood = b.patience }
 
 // resume starts from what the first user knows, after a time in which another bank may have served it.
 func (b *Bank) resume(now time.Duration, first Claim) {
@@ -227,7 +233,9 @@ func (b *Bank) overloaded() bool {
 	grows = grows || b.phase == probing && b.all.Demand > b.budget && b.queue() > 3*b.Short/2
 	// Asks that were refused during a stall have brought no work yet.
 	stalled := b.all.Demand > b.asks(carried) && b.queue() > LongestPause
-	return (rushed || probed) && grows || stalled || b.crept > 3*b.Short || b.stood >= b.patience || b.all.Backlog > LongestBacklog
+	// On a thin link answers come too far apart to show the growth. Behind a pause, a resource with room catches up at once.
+	swamped := rushed && b.queue() > b.Long && b.all.Arrived > flood*b.capacity
+	return (rushed || probed) && grows || swamped || stalled || b.crept > 3*b.Short || b.stood >= b.patience || b.all.Backlog > LongestBacklog
 }
 
 // drained reports whether the queue has gone, or the wait has held still for so long that it must be delay.
@@ -245,7 +253,10 @@ func (b *Bank) drained(now time.Duration) bool {
 // endDrain learns what the drain has shown. Only a queue shows the capacity, and only a delay the floor.
 func (b *Bank) endDrain(now time.Duration) {
 	least := min(b.low, b.all.Wait)
-	wasQueue := least-b.floor <= b.Short && now-b.beganAt >= b.delay() // One that went sooner was a burst.
+	gone := least-b.floor <= b.Short
+	wasQueue := gone && now-b.beganAt >= b.delay()
+	// A first queue that went before refusing could have had any effect needs no budget, unless a stall had refused the asks.
+	burst := gone && !wasQueue && b.from == 0 && b.high-b.floor < Ledger.Long
 	if wasQueue {
 		b.capacity = b.measured
 	}
@@ -254,6 +265,10 @@ func (b *Bank) endDrain(now time.Duration) {
 	b.floor = least
 	b.stood = 0
 	b.crept = 0
+	if burst || !b.sure && now-b.boundAt >= liftAfter {
+		b.enter(now, open)
+		return
+	}
 	b.enter(now, probing)
 }
 

@@ -50,7 +50,9 @@ func TestTheEndOfAStallLetsNoRushIn(t *testing.T) {
 	p := carrying(50)
 	p.now += 5 * time.Second
 	stale := claimOf(50, 50, 50, 2*ms) // It has waited in a buffer.
-	assert.InDelta(t, 125, p.play(2*p.Step, stale, afterAStall).Budget, 124)
+	budget := p.play(2*p.Step, stale, afterAStall).Budget
+	assert.Positive(t, budget)
+	assert.LessOrEqual(t, budget, 1.5*LeastBudget)
 }
 
 func TestAUserThatStartsInARushIsLimitedBeforeItsFirstAsk(t *testing.T) {
@@ -108,8 +110,9 @@ func TestABurstThatPassesByItselfLowersNoCapacity(t *testing.T) {
 	}
 	require.Equal(t, draining, p.phase)
 	calm := claimOf(500, 500, 500, 2*ms)
-	assert.Greater(t, p.play(2*p.Step, calm, calm).Capacity, 1950.0)
-	assert.Zero(t, p.play(liftAfter+p.Step, calm, calm).Budget)
+	g := p.play(2*p.Step, calm, calm)
+	assert.Greater(t, g.Capacity, 1950.0)
+	assert.Zero(t, g.Budget)
 }
 
 func TestABudgetStaysNearWhatHasBeenServed(t *testing.T) {

@@ -50,6 +50,7 @@ func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
 	stalled := q.silent > credit.LongestPause+min(reconnectTrips*min(q.own.Floor, q.own.Wait), longestReconnect)
 	if stalled {
 		q.waryUntil = now + afterStall
+		q.bank.Stalled()
 	}
 	return q.choose(now), stalled
 }

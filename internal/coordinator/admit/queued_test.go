@@ -50,12 +50,54 @@ func TestTheBudgetAfterAStallStartsFromWhatWasSaved(t *testing.T) {
 	assert.Greater(t, g.Budget, 400.0)
 }
 
-func TestARushIsRefusedAtItsFirstLongWait(t *testing.T) {
-	for arrived, limited := range map[int]bool{150: true, 3: false} {
-		a := newAlone()
-		a.play(5*time.Second, 60, meter.Reading{Arrived: 3, Served: 3, Wait: 2 * ms})
-		demand := float64(arrived) / a.bank.Step.Seconds()
-		g, _ := a.play(a.bank.Step, demand, meter.Reading{Arrived: arrived, Served: min(arrived, 12), Wait: 800 * ms})
-		assert.Equal(t, limited, g.Budget > 0, arrived)
+func limiterAlone(cause Cause, kind credit.Kind, read func() meter.Reading) *limiter {
+	return newLimiter(cause, &queued{read: read, bank: credit.NewBank(kind)}, renewEvery)
+}
+
+// quietLedger returns a limiter that has carried 50 asks a second, and a function that gives it its next reading.
+// On a thin link, answers come far apart, and so do readings.
+func quietLedger() (*limiter, func(admitted int, r meter.Reading)) {
+	var now time.Duration
+	var reading meter.Reading
+	l := limiterAlone(LedgerBusy, credit.Ledger, func() meter.Reading { return reading })
+	read := func(admitted int, r meter.Reading) {
+		now, reading, l.taken = now+r.Span, r, admitted
+		l.account("northline").asked += admitted
+		l.update(now, 800*ms)
 	}
+	for range 50 {
+		read(5, meter.Reading{Span: 100 * ms, Arrived: 5, Served: 5, Wait: 2 * ms})
+	}
+	return l, read
+}
+
+func TestTheEndOfAStallLetsNoRushIn(t *testing.T) {
+	l, read := quietLedger()
+	read(0, meter.Reading{Span: 5 * time.Second, Silent: 5 * time.Second})
+	read(0, meter.Reading{Span: 100 * ms, Arrived: 45, Served: 45, Wait: 4700 * ms})
+	read(0, meter.Reading{Span: 450 * ms, Arrived: 20, Served: 20, Wait: 200 * ms})
+	assert.InDelta(t, credit.LeastBudget, l.Budget, credit.LeastBudget/2)
+	read(50, meter.Reading{Span: time.Second, Arrived: 50, Served: 50, Wait: 2 * ms})
+	assert.Zero(t, l.Budget, "it has refused nothing")
+}
+
+func TestARushIsRefusedAtItsFirstLongWait(t *testing.T) {
+	for admitted, limited := range map[int]bool{1500: true, 25: false} {
+		l, read := quietLedger()
+		read(admitted, meter.Reading{Span: 500 * ms, Arrived: admitted, Served: min(admitted, 120), Wait: 560 * ms})
+		assert.Equal(t, limited, l.Budget > 0, admitted)
+	}
+}
+
+func TestABurstThatPassesByItselfLeavesNoBudget(t *testing.T) {
+	var wait time.Duration
+	l := limiterAlone(CoordinatorBusy, credit.Cores, func() meter.Reading { return meter.Reading{Span: 25 * ms, Arrived: 1000, Served: 500, Wait: wait} })
+	limited := false
+	for i, next := range []time.Duration{0, 25 * ms, 40 * ms, 45 * ms, 60 * ms, 60 * ms, 50 * ms, 0} {
+		wait, l.taken, l.account("northline").asked = next, 300, 300
+		l.update(time.Duration(i+1)*l.every, 200*ms)
+		limited = limited || l.Budget > 0
+	}
+	assert.True(t, limited)
+	assert.Zero(t, l.Budget)
 }
