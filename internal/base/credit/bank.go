@@ -229,8 +229,8 @@ func (b *Bank) overloaded() bool {
 	probed := b.phase == probing && b.all.Demand > mostShare*b.asks(b.capacity) && b.queue() > b.Short
 	// On a long route a window that opens raises the wait too, for a few round trips.
 	grows := b.rises >= growingSteps+int(2*min(b.floor, b.usual)/b.Step)
-	// Noise can hide the growth. If asks are being refused anyway, a drain that finds no queue costs little.
-	grows = grows || b.phase == probing && b.all.Demand > b.budget && b.queue() > 3*b.Short/2
+	// A budget that binds rises too slowly for that. Noise can hide its growth, but a drain that finds no queue then costs little.
+	grows = grows || b.phase == probing && b.all.Demand > b.budget && (b.rises >= growingSteps || b.queue() > 3*b.Short/2)
 	// Asks that were refused during a stall have brought no work yet.
 	stalled := b.all.Demand > b.asks(carried) && b.queue() > LongestPause
 	// On a thin link answers come too far apart to show the growth. Behind a pause, a resource with room catches up at once.

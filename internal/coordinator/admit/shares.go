@@ -76,6 +76,9 @@ func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
 	}
 	if a.bucket == nil {
 		a.bucket = rate.NewLimiter(rate.Limit(s.rateOf(a)), s.burstOf(a))
+		if s.shallow && a.demand > s.rateOf(a) && !s.modest(a) { // It has had its burst, which filled the resource.
+			a.bucket.ReserveN(instant(now), a.bucket.Burst())
+		}
 	}
 	tokens := a.bucket.TokensAt(instant(now))
 	if s.shallow && tokens >= float64(a.bucket.Burst()) && s.modest(a) {
