@@ -46,6 +46,8 @@ const (
 	growingSteps = 3
 	// mostShare of the capacity is handed out as the last of a queue goes.
 	mostShare = 0.95
+	// Modest tenants may have assuredShare of the capacity on top of a drain's budget. With a half, the queue could stand.
+	assuredShare = 0.25
 	// A queue is worked off in so many feedback delays. Faster would overshoot, and leave the resource idle.
 	drainDelays = 2.5
 	// The capacity follows a lower rate of service over so many feedback delays, so a short wait teaches little.
@@ -302,7 +304,7 @@ func (b *Bank) grant(claim Claim) Grant {
 			demands = append(demands, c.Demand)
 		}
 		g.Budget = Level(b.budget, demands)
-		g.Assured = max(Level(b.asks(b.capacity)/2, demands), LeastBudget)
+		g.Assured = max(Level(assuredShare*b.asks(b.capacity), demands), LeastBudget)
 	}
 	return g
 }

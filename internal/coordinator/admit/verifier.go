@@ -16,6 +16,8 @@ const (
 	staleAfter = time.Second
 	// longestHiccup is how long a verifier that says that it has room may turn provers away, and still be believed.
 	longestHiccup = 300 * ms
+	// settlesIn is how long a budget takes to fall from all of a verifier to fullAt.
+	settlesIn = 1500 * ms
 	// From nearlyFull on, a budget is about right. It then follows a rise of the capacity slowly, since most rises pass.
 	nearlyFull = 0.8
 	// These are the weights of one beat in the budget: as a rule, and for a fall and a rise when nearly full.
@@ -37,9 +39,9 @@ type stated struct {
 	// These are means of what this coordinator sends it in a second, and of what all do.
 	own, all float64
 	budget   float64 // asks a second, or 0 for no limit
-	// It was last within its capacity at wellAt, and the demand last passed the budget at boundAt.
-	wellAt, boundAt time.Duration
-	capacity        float64 // exchanges a second, as it stated at wellAt
+	// It was last within its capacity at wellAt, and last turned provers away at turnedAt. The demand last passed the budget at boundAt.
+	wellAt, turnedAt, boundAt time.Duration
+	capacity                  float64 // exchanges a second, as it stated at wellAt
 }
 
 func (s *stated) grant(now time.Duration, u use) (credit.Grant, bool) {
@@ -75,6 +77,9 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 		s.wellAt = now
 		s.capacity = capacity
 	}
+	if turnsAway {
+		s.turnedAt = now
+	}
 	lately := now-s.wellAt <= max(longestHiccup, span+beat.Interval) // One that has little to do beats seldom.
 	switch {
 	case !turnsAway && s.budget == 0:
@@ -84,7 +89,7 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 			return
 		}
 		capacity = served
-	case !turnsAway && !lately: // Refusing has made it no less busy, and it serves everyone.
+	case !turnsAway && !lately && now-s.turnedAt >= settlesIn: // Refusing has made it no less busy, and it serves everyone.
 		capacity = rush * served
 	}
 	share, weight := max(capacity*s.own/s.all, credit.LeastBudget), usualWeight
