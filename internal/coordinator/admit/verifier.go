@@ -21,7 +21,7 @@ const (
 	// From nearlyFull on, a budget is about right. It then follows a rise of the capacity slowly, since most rises pass.
 	nearlyFull = 0.8
 	// These are the weights of one beat in the budget: as a rule, and for a fall and a rise when nearly full.
-	usualWeight, fallWeight, riseWeight = 0.5, 0.2, 0.01
+	usualWeight, fallWeight, riseWeight = 0.5, 0.3, 0.01
 )
 
 // Verifier is a verifier's last word on its load. A *roster.Member is one.
