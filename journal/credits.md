@@ -56,6 +56,22 @@ There a herd at a fifth of its size has no refusal, through a change of leader a
 Heartbeats still queue behind saves. After a fall, the first election comes within 0.4 s, long before any refusal can help. In the run with a bounded window, 8 kB of saves were then open for 2 s,
 so the queue is between the replicas: probably entries that a new leader sends again, and a follower that catches up. Bound those next. The rehearsal below is still the only idea for slow provers.
 
+### Three limits restored
+
+[A second reader](review-rest-and-credits.md) found three tests weaker than at 10015333. Another developer (a model) put them back in `admit/queued_test.go`, with their old readings and limits. All three failed, and the bank was changed until they passed.
+
+| Limit | Change |
+|---|---|
+| A rush is refused at a first wait of 560 ms | A queue of 400 ms is enough if over four times the known capacity arrives. A ledger with room catches up at once after a pause, which raises its known capacity |
+| A burst leaves no budget | A first drain opens the bank if its queue stayed under 400 ms, and went within one feedback delay |
+| After a stall the budget is within half of 75, and lifts if it refused nothing | A coordinator tells its own bank of a stall, which then drains any long queue that is left. A drain in which the demand fitted for a second opens the bank |
+
+None conflicts with the herd, which still has no refusal through a pause of 300 ms. With longer pauses in its eight runs, the refusals were the same before and after these three changes:
+none at 450 ms, 600 at 560 ms and 459 at 700 ms. So the threshold of 750 ms had not kept a herd from refusals through such pauses. That was not traced.
+
+[Five other flaws](bugs/admission-other-seeds.md) were fixed at the same time. With all of it, the drill `rush` passed twice in two runs, with worst seconds of 528 and 488 verdicts.
+The known case `capacity-falls`, which depends on timing, did not show in its one run: 2 slow seconds of 50, and no election. One run is no cure.
+
 ## The first design
 
 ### Its parts

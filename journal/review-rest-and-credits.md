@@ -45,6 +45,7 @@ No limit of a simulated test changed. Four tests had been dropped with no succes
 
 Two successors are weaker. A burst's budget may stay for a second, where it had to go at once. After a stall a coordinator's budget may be 249 a second, where it had to be within half of the least, and that test no longer waits for it to lift.
 [With other seeds](bugs/admission-other-seeds.md), `TestARushCostsOnlyRefusals` fails 7 times in 100, where it failed 3.
+All three limits were [restored later](credits.md#three-limits-restored).
 
 ## The rest
 
