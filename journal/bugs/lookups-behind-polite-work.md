@@ -22,4 +22,4 @@ In fake time, with 25 ms for each request to the archive, 125 of 320 were answer
 Starved cores also look like a queue on the link, which throttles replies to reads down to 64 KiB a second.
 
 **Seen again.** The drills `archive` and `mixed` shared eight cores while the rest of the machine was busy, and both ran out of time. Reads got retry-later for four minutes, while checks went on.
-With ten cores each, both passed, and `mixed` used 5.3 to 5.5. They had been allotted four, and now have seven. That changes no limit or load of theirs, and does not cure the collapse.
+On eight cores of a quieter machine the pair passed three times of three. With ten cores each, both passed, and `mixed` used 5.3 to 5.5. They had been allotted four, and now have seven. That changes no limit or load of theirs, and does not cure the collapse.
