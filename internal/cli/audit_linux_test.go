@@ -71,7 +71,9 @@ func (a auditor) extractsAndProofs() {
 	assert.Contains(t, a.run(1, "audit export part.jsonl --after 2 --up-to 3"), "already goes on to verdict 4")
 
 	assert.Contains(t, a.run(0, "audit export alice.jsonl --subject alice --region US-CO --from 2020-01-01 --to 2999-01-01"), "holds 2 of")
-	assert.Contains(t, a.run(0, "verify alice.jsonl --complete"+key), "no others match, up to verdict 5")
+	assert.Contains(t, a.run(3, "verify alice.jsonl --complete"+key), "before its period ends")
+	a.run(0, "audit export so-far.jsonl --subject alice --region US-CO --from 2020-01-01")
+	assert.Contains(t, a.run(0, "verify so-far.jsonl --complete"+key), "no others match, up to verdict 5")
 	extract, err := os.ReadFile(filepath.Join(a.dir, "alice.jsonl"))
 	require.NoError(t, err)
 	lines := slices.Collect(strings.Lines(string(extract)))

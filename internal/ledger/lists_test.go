@@ -175,10 +175,15 @@ func testARestoredReplicaAppliesNoErasureThatAWriterOfTheArchiveMadeUp(t *testin
 }
 
 func TestEachLeaderBeginsTheArchivesListAfresh(t *testing.T) {
-	simtest.Test(t, testEachLeaderBeginsTheArchivesListAfresh)
+	simtest.Test(t, func(t *testing.T) { testEachLeaderBeginsTheArchivesListAfresh(t, 10*time.Second) })
 }
 
-func testEachLeaderBeginsTheArchivesListAfresh(t *testing.T) {
+// Here a replica leads again before it would next look for lost pieces of its list.
+func TestEachLeaderBeginsTheArchivesListAfreshInQuickTurns(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) { testEachLeaderBeginsTheArchivesListAfresh(t, 2*time.Second) })
+}
+
+func testEachLeaderBeginsTheArchivesListAfresh(t *testing.T, pause time.Duration) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 3, archive)
 	c := cluster.Client()
@@ -193,9 +198,9 @@ func testEachLeaderBeginsTheArchivesListAfresh(t *testing.T) {
 		leader := cluster.Leader()
 		for n := range 2 {
 			setDays(t, c, false, "unlisted", 1)
-			time.Sleep(10 * time.Second)
+			time.Sleep(pause)
 			setDays(t, c, true, fmt.Sprint("tenant-", round, n), 1)
-			time.Sleep(10 * time.Second)
+			time.Sleep(pause)
 		}
 		list, faults, err := store.ReadArchivedList(t.Context(), archive, founding, trust)
 		require.NoError(t, err)
@@ -209,7 +214,7 @@ func testEachLeaderBeginsTheArchivesListAfresh(t *testing.T) {
 		}
 		require.Len(t, signers, 1, "the others may be removed")
 		leader.Freeze()
-		time.Sleep(10 * time.Second)
+		time.Sleep(pause)
 		leader.Thaw()
 		cluster.AwaitReady()
 	}
