@@ -175,15 +175,20 @@ func testARestoredReplicaAppliesNoErasureThatAWriterOfTheArchiveMadeUp(t *testin
 }
 
 func TestEachLeaderBeginsTheArchivesListAfresh(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) { testEachLeaderBeginsTheArchivesListAfresh(t, 10*time.Second) })
+	simtest.Test(t, func(t *testing.T) {
+		testEachLeaderBeginsTheArchivesListAfresh(t, 10*time.Second)
+	})
 }
 
 // Here a replica leads again before it would next look for lost pieces of its list.
 func TestEachLeaderBeginsTheArchivesListAfreshInQuickTurns(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) { testEachLeaderBeginsTheArchivesListAfresh(t, 2*time.Second) })
+	simtest.Test(t, func(t *testing.T) {
+		testEachLeaderBeginsTheArchivesListAfresh(t, 2*time.Second)
+	})
 }
 
 func testEachLeaderBeginsTheArchivesListAfresh(t *testing.T, pause time.Duration) {
+	t.Helper()
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 3, archive)
 	c := cluster.Client()

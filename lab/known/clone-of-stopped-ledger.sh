@@ -15,7 +15,8 @@ cp -a data real
 cp -a bucket before
 start l1 l2 l3
 # One request, which waits for the archive. Repeats would each be an erasure, and a burst of those is purged minutes apart.
-post $C1/v1/audit/erasures -d '{"subject":"keep-me"}' -H "Idempotency-Key: $(openssl rand -hex 16)" --retry 12 --retry-delay 1 -o erasure.json
+post $C1/v1/audit/erasures -d '{"subject":"keep-me"}' -H "Idempotency-Key: $(openssl rand -hex 16)" --retry 60 --retry-max-time 60 --retry-delay 1 --retry-connrefused -o erasure.json
+is .id erasure.json || setup_failed "the erasure did not succeed in a minute"
 within 60 purged || holds "the clone did not purge the archive"
 for pack in before/*.pack; do
 	cmp -s $pack bucket/${pack#*/} || shows "the clone rewrote the real ledger's only copy of a verdict"
