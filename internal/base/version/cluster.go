@@ -20,6 +20,8 @@ const (
 	V1 Cluster = 1
 	// V2 is that of release 0.6.0.
 	V2 Cluster = 2
+	// V3 is that of release 0.7.0.
+	V3 Cluster = 3
 	// Newest is the last that this program supports. New clusters start there.
 	Newest = V2
 )
