@@ -82,7 +82,7 @@ func newNode(tb testing.TB, id *identity.Identity, door *door) *Node {
 // Start starts the replica.
 func (n *Node) Start() {
 	n.tb.Helper()
-	faulty := errorfs.Wrap(n.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	faulty := errorfs.Wrap(copyableDisk{n.Disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := n.Fault.Load(); fault != nil {
 			return (*fault)(op)
 		}
@@ -134,6 +134,8 @@ func (n *Node) Kill() { PowerCut(100, n) }
 func (n *Node) Snapshot(unsynced int) *vfs.MemFS { return afterPowerCut(n.Disk, unsynced) }
 
 func afterPowerCut(disk *vfs.MemFS, unsynced int) *vfs.MemFS {
+	copying.RLock()
+	defer copying.RUnlock()
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(1, 1))})
 }
 
