@@ -110,7 +110,9 @@ func listOf(reply rpc.Frame) (at entry.Position, listed bool) {
 func (c *Client) admitReply(ctx context.Context, abort <-chan struct{}, raised uint64, reply rpc.Frame, had []entry.Mark) error {
 	b := c.guard()
 	if b == nil {
-		c.memory.note(reply.Marks[0], had)
+		if !c.memory.noteIfOfOneLog(reply.Marks[0], had) {
+			return rpc.ErrElsewhere
+		}
 		return nil
 	}
 	at, listed := listOf(reply)

@@ -56,6 +56,22 @@ func (m *memory) all() (own, others []entry.Mark) {
 func (m *memory) note(mark entry.Mark, had []entry.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.noteLocked(mark, had)
+}
+
+// noteIfOfOneLog is note for a client with no barrier, which can get a late reply from a log that a recovery has cut short.
+// It takes a mark, and reports that, only if the latest one is of the same leader or was shown to it. So the latest stands for all.
+func (m *memory) noteIfOfOneLog(mark entry.Mark, had []entry.Mark) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if mark.Term != m.seen.Term && !slices.Contains(had, m.seen) {
+		return false
+	}
+	m.noteLocked(mark, had)
+	return true
+}
+
+func (m *memory) noteLocked(mark entry.Mark, had []entry.Mark) {
 	if m.refusal = nil; m.seen.Compare(mark) < 0 {
 		if last := len(m.own) - 1; last > 0 && m.own[last-1].Term == mark.Term {
 			m.own = m.own[:last]
@@ -77,6 +93,14 @@ func (c *Client) Mark() []byte {
 		return nil
 	}
 	return slices.MaxFunc(marks, entry.Mark.Compare).Append(nil)
+}
+
+// OwnMark names a commit that all of this client's replies rest on. Mark may not: it can be another's, and past a lost entry of this one's.
+func (c *Client) OwnMark() []byte {
+	if own := c.memory.latest(); own.Index != 0 {
+		return own.Append(nil)
+	}
+	return nil
 }
 
 // Require makes every later call fail on a ledger that lacks another client's Mark, unless an

@@ -44,7 +44,13 @@ type KeptMarks interface {
 	RequireAndKeep(ctx context.Context, mark []byte) error
 }
 
-func sendMark(m Marks, h http.Header) { h.Set(markHeader, hex.EncodeToString(m.Mark())) }
+// WorkersMarks is the same for the worker. Its answer carries the mark of what it has read itself, which a recovery may have given up.
+type WorkersMarks interface {
+	Require(mark []byte)
+	OwnMark() []byte
+}
+
+func sendMark(mark []byte, h http.Header) { h.Set(markHeader, hex.EncodeToString(mark)) }
 
 func takeMark(h http.Header) []byte {
 	mark, _ := hex.DecodeString(h.Get(markHeader)) // Require ignores what is not a mark.
@@ -79,7 +85,7 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Kept
 				p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.RawQuery = "http", "worker", r.URL.RawQuery
 				p.Out.Header.Set(secretHeader, secret)
 				p.Out.Header.Set(sourceHeader, r.RemoteAddr)
-				sendMark(marks, p.Out.Header)
+				sendMark(marks.Mark(), p.Out.Header)
 			},
 			ModifyResponse: func(answer *http.Response) error {
 				if err := marks.RequireAndKeep(ctx, takeMark(answer.Header)); err != nil {
@@ -126,8 +132,8 @@ func hangUpGently(w http.ResponseWriter) {
 }
 
 // Forwarded returns the worker's end of Forward.
-func (rt *Router) Forwarded(secret string, marks Marks) http.Handler {
-	rt.limits.sending = func(h http.Header) { sendMark(marks, h) }
+func (rt *Router) Forwarded(secret string, marks WorkersMarks) http.Handler {
+	rt.limits.sending = func(h http.Header) { sendMark(marks.OwnMark(), h) }
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Any user of the machine can reach the socket.
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get(secretHeader)), []byte(secret)) != 1 {

@@ -28,7 +28,8 @@ type marks struct {
 	unkept   error
 }
 
-func (m *marks) Mark() []byte { return []byte(m.own) }
+func (m *marks) Mark() []byte    { return []byte(m.own) }
+func (m *marks) OwnMark() []byte { return []byte("read by " + m.own) }
 
 func (m *marks) Require(mark []byte) {
 	m.mu.Lock()
@@ -103,7 +104,7 @@ func TestAForwardedRequestArrivesWholeAndItsChangeIsSeenByTheNextAsk(t *testing.
 	assert.Equal(t, `"a x/y b=1;c body 127.0.0.1"`+"\n", text)
 	assert.Equal(t, []string{"no-store"}, header.Values("Cache-Control"))
 	assert.Empty(t, header.Get(markHeader))
-	assert.Equal(t, "worker front", p.frontMarks.required+" "+p.workerMarks.required)
+	assert.Equal(t, "read by worker front", p.frontMarks.required+" "+p.workerMarks.required)
 	_, seen := catalog.Tenants.Get(p.front.catalog.Snapshot(), "made")
 	assert.True(t, seen)
 
