@@ -27,7 +27,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Status, error) {
-	replicas, err := c.replicas(ctx)
+	replicas, err := c.replicas(ctx, timeout)
 	if err != nil {
 		return Status{}, err
 	}
@@ -88,17 +88,22 @@ func (c *Client) askStatus(ctx context.Context, name string, timeout time.Durati
 }
 
 // replicas returns the membership, once any replica has told it, and any other replica that says that it leads.
-func (c *Client) replicas(ctx context.Context) ([]entry.Replica, error) {
-	for {
+// A spare or an empty replica can only guess at the membership, so the others get that long to tell it.
+func (c *Client) replicas(ctx context.Context, patience time.Duration) ([]entry.Replica, error) {
+	for began := time.Now(); ; {
 		c.mu.Lock()
+		var mayBeTold bool
 		replicas := slices.Clone(c.view.Replicas)
 		for addr, s := range c.servers {
+			if c.view.Version == 0 && s.announcement == nil {
+				mayBeTold = time.Since(began) < patience
+			}
 			if s.leads() && !slices.ContainsFunc(replicas, func(replica entry.Replica) bool { return replica.Name == s.name }) {
 				replicas = append(replicas, entry.Replica{Name: s.name, Addr: addr})
 			}
 		}
 		c.mu.Unlock()
-		if len(replicas) > 0 {
+		if len(replicas) > 0 && !mayBeTold {
 			return replicas, nil
 		}
 		if err := c.pause(ctx, nil); err != nil {

@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
 )
 
 func TestAFollowerThatIsCutOffFromAQuietLedgerHasAProblem(t *testing.T) {
@@ -67,5 +68,21 @@ func testAReplicaThatStallsOnceIsNotTakenForDown(t *testing.T) {
 			return errors.New("a replica is taken for down")
 		}
 		return err
+	})
+}
+
+func TestStatusDoesNotTakeTheMembersFromASpareThatAnswersFirst(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		removed := cluster.Followers()[0]
+		require.NoError(t, cluster.Client().RemoveMember(patient(t), removed.Name))
+		removed.Stop()
+		for _, n := range cluster.Nodes {
+			n.Delay(20 * time.Millisecond)
+		}
+		cluster.NewSpare().Start()
+		status, err := cluster.NewClient(identity.Ledger).Status(patient(t))
+		require.NoError(t, err)
+		require.Len(t, status.Members, 2)
 	})
 }

@@ -72,6 +72,13 @@ func (c *Cluster) NewNode() *Node {
 	return n
 }
 
+// NewSpare is NewNode for a replica that has been told of the founders.
+func (c *Cluster) NewSpare() *Node {
+	n := c.NewNode()
+	n.founders = c.founders
+	return n
+}
+
 // Client returns a coordinator's client. It is the same one each time.
 func (c *Cluster) Client() *ledger.Client { return c.client }
 
