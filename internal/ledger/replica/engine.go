@@ -288,6 +288,10 @@ func (e *engine) reportWaiting() {
 		return
 	}
 	if waiting := e.node.Waiting(); len(waiting) > 0 && e.status.Stop == consensus.Running {
+		if err := e.peers.mismatch(waiting); err != nil { // They are not gone, so a force would lose what they hold.
+			e.cfg.Log.Warn("taking no part, since another replica's release cannot work with this one", "error", err)
+			return
+		}
 		lacking, _ := e.node.Unproven()
 		e.cfg.Log.Warn("taking no part until these replicas answer; if they are gone for good, see `regioncheck replica force`", "replicas", waiting, "or_coordinators", lacking)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,6 +78,19 @@ func (p *peers) all() map[string]*rpc.Link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.links
+}
+
+// mismatch returns an error if one of the named replicas is running, but speaks another protocol.
+func (p *peers) mismatch(names []string) error {
+	links := p.all()
+	for _, name := range names {
+		if link := links[name]; link != nil {
+			if err := link.Err(); errors.As(err, new(rpc.OtherVersionError)) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // unheardAfter is far more than a busy replica's announcements are late by.
