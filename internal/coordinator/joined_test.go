@@ -71,3 +71,37 @@ func TestARepeatThatJoinsASaveBeforeItIsSentNeedsNoLookUp(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// slowMarks is a client whose disk takes longer to keep a mark than a caller waits.
+type slowMarks struct{ *fakeLedger }
+
+func (l slowMarks) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+	l.fakeLedger.Submit(proposals, func(results []ledger.Result) { time.AfterFunc(2*time.Second, func() { done(results) }) })
+}
+
+func (slowMarks) Head(ctx context.Context, _ string) (ledger.Head, error) {
+	<-ctx.Done()
+	return ledger.Head{}, ctx.Err()
+}
+
+func (l slowMarks) FindOwed(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
+	time.Sleep(time.Millisecond)
+	if err := ctx.Err(); err != nil {
+		return ledger.Saved{}, false, err
+	}
+	return l.fakeLedger.FindOwed(ctx, id)
+}
+
+func TestAVerdictThatASlowDiskMadeLateDoesNotWaitForItAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission := r.measure()
+		r.Ledger = slowMarks{r.ledger}
+		_, err := r.Submit(t.Context(), submission)
+		require.Error(t, err)
+		time.Sleep(time.Second)
+		require.NoError(t, r.Catalog.Load(t.Context()))
+		_, err = r.Submit(t.Context(), submission)
+		require.NoError(t, err)
+	})
+}

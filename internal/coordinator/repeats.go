@@ -123,7 +123,9 @@ func (c *Coordinator) lookUpVerdict(ctx context.Context, s *submitting, obstacle
 	}
 	// Only the ledger's own time can tell that a challenge has expired, since another coordinator's save may be on its
 	// way. It is read first: a challenge that had expired by then, and has no verdict after, never will.
-	if clock := s.clock; obstacle == nil {
+	// An owed verdict does without, since the time waits for a write of the marks, and a slow disk would fail every try.
+	// If none is found after all, the ledger judges the expiry when it is saved again.
+	if clock := s.clock; obstacle == nil && !c.submitted.owes(s.terms.ID) {
 		clock.once.Do(func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerWait) // Other callers share the answer.
 			defer cancel()
