@@ -39,7 +39,8 @@ var errBroken = errors.New("the connection broke")
 type transport struct {
 	caFile string
 	// setup is how long the latest connection took to make. A slow network needs that long for an answer too.
-	setup atomic.Int64
+	setup     atomic.Int64
+	abandoned abandoned
 
 	mu      sync.Mutex
 	current *http.Transport
@@ -75,12 +76,19 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 			cancel()
 		}
 	})()
+	opens, known := ctx.Value(openingKey{}).(*opening)
+	if !known { // A stream waits for its connection.
+		opens = new(opening)
+	}
+	opens.abortWith(cancel)
 	conn, err := redial(ctx, func(ctx context.Context) (net.Conn, error) {
 		return sockets.Default.Dial(ctx, netip.Addr{}, network, address)
 	})
 	if err != nil {
+		opens.end()
 		return nil, err
 	}
+	opens.abortWith(func() { _ = conn.Close() })
 	return smallHellos{conn}, nil
 }
 
@@ -128,14 +136,18 @@ func (t *transport) do(ctx context.Context, r request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	began := time.Now()
-	var reused atomic.Bool
+	var connected, reused atomic.Bool
 	deadline := time.AfterFunc(r.timeout, func() { cancel(context.DeadlineExceeded) })
 	defer deadline.Stop()
 	awaitAnswer := func() { deadline.Reset(r.timeout + min(time.Duration(t.setup.Load()), connectTimeout)) }
+	opens := new(opening)
+	ctx = context.WithValue(ctx, openingKey{}, opens)
 	ctx = httptrace.WithClientTrace(context.WithValue(ctx, callKey{}, ctx), &httptrace.ClientTrace{
-		DNSStart:     func(httptrace.DNSStartInfo) { deadline.Reset(connectTimeout) },
-		ConnectStart: func(string, string) { deadline.Reset(connectTimeout) },
+		DNSStart:         func(httptrace.DNSStartInfo) { deadline.Reset(connectTimeout) },
+		ConnectStart:     func(string, string) { deadline.Reset(connectTimeout) },
+		TLSHandshakeDone: func(tls.ConnectionState, error) { opens.end() },
 		GotConn: func(got httptrace.GotConnInfo) {
+			connected.Store(true)
 			if reused.Store(got.Reused); !got.Reused {
 				t.setup.Store(int64(time.Since(began)))
 			}
@@ -151,6 +163,9 @@ func (t *transport) do(ctx context.Context, r request) error {
 		sent.Header = r.header
 	}
 	response, err := proxy.Client(t.get()).Do(sent)
+	if !connected.Load() {
+		t.abandoned.add(sent.URL.Host, opens)
+	}
 	if err != nil && reused.Load() && !errors.Is(err, context.Canceled) {
 		t.closeIdle() // Whatever broke this connection has probably broken the idle ones too.
 		return fmt.Errorf("%w: %w", errBroken, err)
