@@ -48,11 +48,16 @@ func (c *cluster) cellName() string { return filepath.Base(c.Dir) }
 
 func startCells(t *testing.T) *cells {
 	t.Helper()
+	return startCellsWith(t, realCosts)
+}
+
+func startCellsWith(t *testing.T, costs costModel) *cells {
+	t.Helper()
 	if simtest.Current() == nil {
 		t.Skip("it runs only in fake time")
 	}
 	stamptest.FollowFakeTime()
-	stamp.Default = smallMachine{stamp.Default}
+	stamp.Default = smallMachine{stamp.Default, costs}
 	blank := func() *cluster { return &cluster{t: t, subnet: newSubnet(), stops: map[string]func(){}} }
 	s := &cells{t: t, dir: t.TempDir(), us: blank(), eu: blank(), br: blank(), fleet: blank()}
 	s.plan = s.fleet.plan(0, 0, 6)
@@ -117,33 +122,44 @@ func (c *cluster) cutOff() (heal func()) {
 	}
 }
 
-const (
-	// verifierCapacity is how many checks a second a verifier has time for.
-	verifierCapacity = 2000
+// A costModel says how many checks a second a verifier has time for, and what it pays to send a report or any other packet.
+type costModel struct {
+	capacity       int
+	report, packet time.Duration
+}
+
+var (
 	// As on a real one, a packet costs a fifteenth of a check, and a report with its signatures most of the rest.
-	packetCost = time.Second / verifierCapacity / 15
-	reportCost = 12 * packetCost
+	realCosts = costModel{capacity: 2000, report: 12 * (time.Second / 2000 / 15), packet: time.Second / 2000 / 15}
+	// Here the refusals of a flood take three quarters of its time.
+	dearPackets = costModel{capacity: 500, report: 500 * time.Microsecond, packet: 500 * time.Microsecond}
 )
 
 // smallMachine takes time to send. Work is free in fake time, so no verifier would otherwise be full.
-type smallMachine struct{ stamp.Machine }
+type smallMachine struct {
+	stamp.Machine
+	costs costModel
+}
 
 func (m smallMachine) Listen(address string, devices, dealBy int) (*stamp.Port, error) {
 	port, err := m.Machine.Listen(address, devices, dealBy)
 	if err == nil {
-		port.Devices[0] = slowDevice{port.Devices[0]}
+		port.Devices[0] = slowDevice{port.Devices[0], m.costs}
 	}
 	return port, err
 }
 
-type slowDevice struct{ stamp.Device }
+type slowDevice struct {
+	stamp.Device
+	costs costModel
+}
 
 func (d slowDevice) Send(out []stamp.Datagram) {
 	for i := range out {
 		if kind, _, _ := wire.Peek(out[i].Data); kind == wire.KindReport {
-			time.Sleep(reportCost)
+			time.Sleep(d.costs.report)
 		} else {
-			time.Sleep(packetCost)
+			time.Sleep(d.costs.packet)
 		}
 		d.Device.Send(out[i : i+1])
 	}

@@ -31,21 +31,27 @@ func TestACellIsFloodedCutOffAndRestoredAndTheOthersMissNothing(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the flood is of thousands of checks")
 	}
-	simtest.Test(t, func(t *testing.T) {
-		s := startCells(t)
+	simtest.Run(t, "real costs", floodCutOffAndRestore(realCosts, time.Second))
+	simtest.Run(t, "dear packets", floodCutOffAndRestore(dearPackets, 4*time.Second))
+}
+
+func floodCutOffAndRestore(costs costModel, floodLasts time.Duration) func(*testing.T) {
+	return func(t *testing.T) {
+		t.Helper()
+		s := startCellsWith(t, costs)
 		victim, others := s.us, []*cluster{s.eu, s.br}
 		kept, err := victim.checkOnce()
 		require.NoError(t, err)
 		backup := filepath.Join(victim.Dir, "backup")
 		victim.must("backup", backup, "--credentials", victim.Credentials("l1"))
 
-		missNothing(verifierCapacity/20, others, func() {
+		missNothing(costs.capacity/20, others, func() {
 			time.Sleep(time.Second / 2)
-			finish := victim.offer(3 * verifierCapacity)
-			time.Sleep(time.Second)
+			finish := victim.offer(3 * costs.capacity)
+			time.Sleep(floodLasts)
 			flood := finish()
-			assert.Greater(t, len(flood.missed), verifierCapacity, "the verifiers were full")
-			assert.Greater(t, flood.confirmed, verifierCapacity/3, "it has more than an equal part")
+			assert.Greater(t, len(flood.missed), costs.capacity, "the verifiers were full")
+			assert.Greater(t, flood.confirmed, costs.capacity/3, "it has more than an equal part")
 		})
 		missNothing(10, others, func() {
 			heal := victim.cutOff()
@@ -82,7 +88,7 @@ func TestACellIsFloodedCutOffAndRestoredAndTheOthersMissNothing(t *testing.T) {
 				assert.Equal(t, c == owner, anyFileHolds(t, c.Dir, owner.subjectPrefix()), "subjects of %s in %s", owner.cellName(), c.cellName())
 			}
 		}
-	})
+	}
 }
 
 func anyFileHolds(t *testing.T, dir, text string) (found bool) {

@@ -75,7 +75,7 @@ type engine struct {
 	refused  [4096]refusal // the latest, by the end of the challenge's id
 }
 
-// refusal is when a challenge was told busy.
+// refusal is by when a challenge was told busy.
 type refusal struct {
 	challenge wire.ChallengeID
 	at        time.Duration
@@ -187,7 +187,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	e.load.asked(a.share, arrived)
 	admitted := from.Stream != 0 // a browser was, before its connection was read
 	if a.stopping || !e.hasRoom(a) || !admitted && !e.load.admit(a.share, e.now, e.now-arrived, pass.Priority) {
-		*recent = refusal{p.Challenge, e.now}
+		*recent = refusal{p.Challenge, e.now + min(e.now-arrived, stallLimit)} // It leaves after its batch, which takes about as long as the queue.
 		if arrived < e.watch.stalledUntil {
 			refuse(wire.Busy, &e.counts.stale) // beats leave these out, since they say nothing of the load
 			return

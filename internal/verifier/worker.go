@@ -7,8 +7,9 @@ import (
 	"regioncheck/internal/verifier/stamp"
 )
 
-// settleBatch is how many ended exchanges may wait while packets keep coming.
-const settleBatch = 32
+// While packets keep coming, settleBatch ended exchanges may wait for their reports, but only for settleEvery. In a flood
+// of hellos that are refused, a batch would take longer to fill than provers wait. See journal/cells.md.
+const settleBatch, settleEvery = 32, 5 * time.Millisecond
 
 // worker carries packets between one socket and the engine, on one core. The
 // kernel stamps packets as they come and go, so the time that they spend waiting
@@ -34,6 +35,7 @@ func (l *worker) run() {
 // to wait for the next packet.
 func (l *worker) turn() time.Duration {
 	began := l.socket.Now()
+	settled := began
 	for since := began; ; {
 		in := l.socket.Read()
 		if since == began && len(in) > 0 {
@@ -47,10 +49,11 @@ func (l *worker) turn() time.Duration {
 			l.out.sent()
 		}
 		more := len(in) == stamp.BatchSize
-		if !more || len(l.out.ended) >= settleBatch {
+		if !more || len(l.out.ended) >= settleBatch || l.socket.Now()-settled >= settleEvery {
 			l.settler.settle(l.engine, &l.out)
 			l.socket.Send(l.out.packets)
 			l.out.sent()
+			settled = l.socket.Now()
 		}
 		now := l.socket.Now()
 		l.engine.worked(now-since, len(in))
