@@ -20,6 +20,8 @@ const (
 	settlesIn = 1500 * ms
 	// From nearlyFull on, a budget is about right. It then follows a rise of the capacity slowly, since most rises pass.
 	nearlyFull = 0.8
+	// The means are out of date once a verifier with room serves less than this share of them.
+	outdatedBelow = 0.5
 	// These are the weights of one beat in the budget: as a rule, and for a fall and a rise when nearly full.
 	usualWeight, fallWeight, riseWeight = 0.5, 0.3, 0.01
 )
@@ -66,12 +68,16 @@ func (s *stated) grant(now time.Duration, u use) (credit.Grant, bool) {
 // hear takes a beat that follows the last by span.
 func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration) {
 	served, refused := float64(status.Exchanges-s.last.Exchanges)/span.Seconds(), float64(status.Refused-s.last.Refused)/span.Seconds()
-	credit.Smooth(&s.own, float64(s.use.taken)/s.use.span.Seconds(), span, 700*ms)
+	sent := float64(s.use.taken) / s.use.span.Seconds()
+	credit.Smooth(&s.own, sent, span, 700*ms)
 	credit.Smooth(&s.all, served+refused, span, 700*ms)
 	if served == 0 {
 		return
 	}
 	turnsAway := refused > leastExcess*(served+refused)
+	if !turnsAway && status.Busy < nearlyFull {
+		s.forgetCallsThatEnded(sent, served)
+	}
 	capacity := served * fullAt / min(max(status.Busy, leastExcess), 1)
 	if !turnsAway && status.Busy <= fullAt+leastExcess {
 		s.wellAt = now
@@ -104,4 +110,14 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 		weight = fallWeight
 	}
 	s.budget += weight * (share - s.budget)
+}
+
+// forgetCallsThatEnded starts the means again if most of what they count has stopped, while this coordinator is held to a budget.
+// Provers call a spare without any coordinator taking room, so each coordinator takes those calls for the others'.
+// When the spare then stands in for a verifier that is down, all would leave it idle for seconds. See journal/paused-hot-verifier.md.
+func (s *stated) forgetCallsThatEnded(sent, served float64) {
+	if s.budget > 0 && sent > s.budget/2 && served < outdatedBelow*s.all {
+		s.own = min(sent, served)
+		s.all = served
+	}
 }
