@@ -49,6 +49,8 @@ type node struct {
 	refusal, unready, unanswered error
 	uncovered                    bool
 	cutOff                       time.Duration
+	// probing is called during a probe.
+	probing func()
 	// during is called while a challenge is being made, and last is its ask.
 	during func(context.Context) error
 	last   *coordinator.ServerAsk
@@ -82,9 +84,16 @@ func (r *rig) newNode() *node {
 	n := &node{rig: r}
 	n.Recorder = New(Config{
 		Ledger: r, Catalog: catalog.New(r.store), Checks: n, Fleet: r, Keys: r.ring, Log: slog.New(slog.DiscardHandler),
-		Probe: func(context.Context) error { return n.unanswered },
+		Probe: n.probe,
 	}).NewRecorder()
 	return n
+}
+
+func (n *node) probe(context.Context) error {
+	if n.probing != nil {
+		n.probing()
+	}
+	return n.unanswered
 }
 
 func (r *rig) Now() ledger.Instant { return ledger.Instant{Epoch: r.epoch, Ms: r.dateMs} }

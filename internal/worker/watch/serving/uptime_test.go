@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -144,4 +145,21 @@ func TestRecordingARefusalIsNoUptime(t *testing.T) {
 	down := r.excuses(excuse.Down, "")
 	require.Len(t, down, 1)
 	assert.True(t, covers(down, fromMs) && covers(down, r.nowMs()))
+}
+
+func TestRefusalsAreRecordedAfterAProbeThatHangsForTheWholeTick(t *testing.T) {
+	r := newRig(t, 60)
+	r.two.unanswered = context.DeadlineExceeded
+	r.two.refusal = errFull
+	r.pass(slowestBeat)
+	r.dateMs += failuresEveryMs
+	refusedMs := r.nowMs()
+	_, err := r.two.ask(r.web)
+	require.Error(t, err)
+	tick, end := context.WithCancel(t.Context())
+	r.two.probing = end
+	require.Error(t, r.two.Tick(tick))
+	r.two.probing = func() { t.Error("the next tick was spent on a probe too") }
+	r.pass(TickEvery)
+	assert.True(t, covers(r.excuses(excuse.Refusing, ""), refusedMs))
 }
