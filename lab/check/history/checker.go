@@ -1,26 +1,24 @@
 package history
 
-import (
-	"hash/maphash"
-	"sync"
-)
+import "sync"
 
 // A Checker tests a run against the four promises, a part at a time, so that the run need not fit in memory.
 //
 // It joins two streams by challenge: the checks as clients saw them, in any order, and each tenant's audit log, in the
 // log's order. Whichever half of a pair comes first waits for the other. A pair is tested once, and then forgotten. So
 // memory holds the difference between the streams, and the challenges that never got a verdict. What still waits at
-// Finish is a verdict that was lost, or one that nobody asked for.
+// Finish is a verdict that was lost, one that nobody asked for, or a repeat.
 //
-// The rules that span a run keep little: see recent and frontier. It is not safe for concurrent use.
+// The rules that span a run keep little: see challengeSet and frontier. It is not safe for concurrent use.
 type Checker struct {
 	truth Truth
 	found *Violations
 
 	checks   map[string]Check   // that await their verdict
 	verdicts map[string]Verdict // that await their check
-	recent   recent
+	paired   challengeSet
 	logs     map[string]*tenantLog
+	jumps    map[uint64]bool // the numbers that any log jumped to
 
 	count                     int
 	anyConfirmed, anyProvable bool
@@ -30,7 +28,7 @@ type Checker struct {
 func NewChecker(truth Truth, found *Violations) *Checker {
 	return &Checker{
 		truth: truth, found: found, checks: map[string]Check{}, verdicts: map[string]Verdict{}, logs: map[string]*tenantLog{},
-		recent: recent{seed: maphash.MakeSeed(), young: map[uint64]sighting{}},
+		jumps: map[uint64]bool{},
 	}
 }
 
@@ -55,24 +53,30 @@ func (k *Checker) Add(checks []Check, verdicts []Verdict) *Record {
 func (k *Checker) addVerdict(v *Verdict, settled *Record) {
 	k.verifyNumber(v)
 	k.Reread(v)
-	if k.recent.note(v.Challenge, inLog) {
-		k.found.Add(TwoVerdicts, "%s is in the audit log again, as number %d of %s", v.Challenge, v.Seq, v.Tenant)
+	if _, again := k.verdicts[v.Challenge]; again {
+		k.savedAgain(v)
 	} else if c, waits := k.checks[v.Challenge]; waits {
 		delete(k.checks, v.Challenge)
+		k.paired.add(v.Challenge)
 		settled.add(&c, v)
 	} else {
 		k.verdicts[v.Challenge] = *v
 	}
 }
 
+func (k *Checker) savedAgain(v *Verdict) {
+	k.found.Add(TwoVerdicts, "%s is in the audit log again, as number %d of %s", v.Challenge, v.Seq, v.Tenant)
+}
+
 func (k *Checker) addCheck(c *Check, settled *Record) {
 	if c.Challenge == "" {
 		settled.add(c, nil)
-	} else if k.recent.note(c.Challenge, atClient) {
+	} else if _, again := k.checks[c.Challenge]; again {
 		k.found.Add(ChallengeRepeated, "%s was issued twice", c.Challenge)
 		settled.add(c, nil)
 	} else if v, waits := k.verdicts[c.Challenge]; waits {
 		delete(k.verdicts, c.Challenge)
+		k.paired.add(c.Challenge)
 		settled.add(c, &v)
 	} else {
 		k.checks[c.Challenge] = *c
@@ -83,20 +87,30 @@ func (k *Checker) addCheck(c *Check, settled *Record) {
 // during the load, and a bound on how far apart two machines' times for one moment can be.
 func (k *Checker) Finish(reads []Read, skewMs float64) *Record {
 	unsaved := &Record{Truth: k.truth}
+	for _, hash := range k.paired.seal() {
+		k.found.Add(ChallengeRepeated, "the challenge with the FNV-1a hash %016x was issued twice, and got a verdict each time", hash)
+	}
 	for _, c := range k.checks {
-		if returned := c.Verdict(); returned != nil {
+		if k.paired.has(c.Challenge) {
+			k.found.Add(ChallengeRepeated, "%s was issued twice", c.Challenge)
+		} else if returned := c.Verdict(); returned != nil {
 			k.found.Add(VerdictLost, "%s was returned as number %d of %s at %.1f ms", c.Challenge, returned.Seq, c.Tenant, returned.GotMs)
 		}
 		unsaved.add(&c, nil)
 	}
 	for _, v := range k.verdicts {
-		k.found.Add(VerdictUnasked, "%s is number %d of %s, but no client had that challenge", v.Challenge, v.Seq, v.Tenant)
+		if k.paired.has(v.Challenge) {
+			k.savedAgain(&v)
+		} else {
+			k.found.Add(VerdictUnasked, "%s is number %d of %s, but no client had that challenge", v.Challenge, v.Seq, v.Tenant)
+		}
 	}
 	unsaved = k.verify(unsaved)
 	if k.anyProvable && !k.anyConfirmed {
 		k.found.Add(NobodyConfirmed, "none of %d checks was confirmed, though some could be", k.count)
 	}
 	k.verifyOrder(reads, skewMs)
+	k.verifyJumps(skewMs)
 	return unsaved
 }
 
@@ -121,34 +135,4 @@ func (k *Checker) verify(r *Record) *Record {
 	}
 	passes.Wait()
 	return whole
-}
-
-// remembered is how many of the latest challenges are known at least. At 100,000 a second, that is longer than one lives.
-const remembered = 1 << 22
-
-// A sighting says where a challenge has been seen.
-type sighting uint8
-
-const (
-	atClient sighting = 1 << iota
-	inLog
-)
-
-// recent knows challenges by their hashes, in two generations. A second verdict for one that it has forgotten is
-// still caught, as one that nobody asked for.
-type recent struct {
-	seed       maphash.Seed
-	young, old map[uint64]sighting
-}
-
-// note reports whether the challenge had been seen there before.
-func (r *recent) note(challenge string, where sighting) (again bool) {
-	if len(r.young) == remembered {
-		r.old = r.young
-		r.young = map[uint64]sighting{}
-	}
-	hash := maphash.String(r.seed, challenge)
-	seen := r.young[hash] | r.old[hash]
-	r.young[hash] = seen | where
-	return seen&where != 0
 }

@@ -2,15 +2,13 @@ package history
 
 // This file tests promises 3 and 4: one verdict for each challenge, and an audit log that has them all, in order.
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // tenantLog is what a Checker keeps of one tenant's log.
 type tenantLog struct {
-	last  uint64
-	jumps int
+	// last and lastSavedMs are the number and the date of its newest verdict.
+	last        uint64
+	lastSavedMs int64
 	// returned has when verdicts first reached their clients. submitted has, mirrored, when they were first submitted.
 	returned, submitted frontier
 	// expected has, by number, the reads whose verdict the log has yet to show.
@@ -51,35 +49,6 @@ func (r *Record) verifyAnswers(found *Violations) {
 				c.Challenge, c.Tenant, c.Region, first, saved.Outcome, saved.Seq, saved.Tenant, saved.Region)
 		}
 	}
-}
-
-// verifyNumber requires that a log's next verdict has the next number.
-func (k *Checker) verifyNumber(v *Verdict) {
-	log := k.logOf(v.Tenant)
-	if v.Seq > max(log.last+1, firstJumpedSeq) && log.jumps < k.truth.majorityRestarts() {
-		log.jumps++
-	} else if v.Seq != log.last+1 {
-		k.found.Add(AuditGap, "%s: number %d follows number %d", v.Tenant, v.Seq, log.last)
-	}
-	log.last = v.Seq
-}
-
-// firstJumpedSeq is below every number that follows a jump.
-const firstJumpedSeq = 1e15
-
-// majorityRestarts counts the times that most replicas were dead at once. Each lets the numbers jump once.
-func (r *Truth) majorityRestarts() (restarts int) {
-	deaths := slices.DeleteFunc(slices.Clone(r.Faults), func(f Fault) bool {
-		return !slices.Contains(r.Replicas, f.Node) || !slices.Contains([]string{"kill", "wipe", "rewind"}, f.Do)
-	})
-	slices.SortFunc(deaths, func(a, b Fault) int { return cmp.Compare(a.FromMs, b.FromMs) })
-	for i, death := range deaths {
-		stillDead := slices.DeleteFunc(slices.Clone(deaths[:i]), func(earlier Fault) bool { return earlier.ToMs < death.FromMs })
-		if len(stillDead) == len(r.Replicas)/2 {
-			restarts++
-		}
-	}
-	return restarts
 }
 
 // Expect requires that the verdicts which some reads showed are given to Add or Reread from now on, unchanged.

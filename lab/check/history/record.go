@@ -1,24 +1,27 @@
 package history
 
 import (
+	"time"
+
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 )
 
 // Verdict is a line of audit.jsonl, less the fields that the checker does not need.
 type Verdict struct {
-	Challenge    string   `json:"challenge"`
-	Tenant       string   `json:"tenant"`
-	Subject      string   `json:"subject,omitzero"`
-	Seq          uint64   `json:"seq"`
-	Region       string   `json:"region"`
-	Outcome      string   `json:"outcome"`
-	Reason       string   `json:"reason"`
-	Proof        string   `json:"proof,omitzero"`
-	Within       *Circle  `json:"within,omitzero"`
-	MaxKmOutside *float64 `json:"max_km_outside,omitzero"`
-	MinKmInside  *float64 `json:"min_km_inside,omitzero"`
-	Evidence     Evidence `json:"evidence"`
+	Challenge    string    `json:"challenge"`
+	Tenant       string    `json:"tenant"`
+	Subject      string    `json:"subject,omitzero"`
+	Seq          uint64    `json:"seq"`
+	SavedAt      time.Time `json:"saved_at,omitzero"`
+	Region       string    `json:"region"`
+	Outcome      string    `json:"outcome"`
+	Reason       string    `json:"reason"`
+	Proof        string    `json:"proof,omitzero"`
+	Within       *Circle   `json:"within,omitzero"`
+	MaxKmOutside *float64  `json:"max_km_outside,omitzero"`
+	MinKmInside  *float64  `json:"min_km_inside,omitzero"`
+	Evidence     Evidence  `json:"evidence"`
 }
 
 // Circle is everywhere within RadiusKm of Centre.

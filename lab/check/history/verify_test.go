@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -166,15 +167,14 @@ func TestVerifyFindsEachPlantedViolation(t *testing.T) {
 		"outcome changed": {VerdictChanged, func(r *run) {
 			r.Audit[1].Outcome, r.Audit[1].Reason = Inconclusive, "near_border"
 		}},
-		"in another tenant's log":            {VerdictChanged, func(r *run) { r.Checks[1].Tenant = "other" }},
-		"read then rolled back":              {VerdictChanged, func(r *run) { r.Reads = []Read{{"t", 300, 4, "gone"}} }},
-		"read then replaced":                 {VerdictChanged, func(r *run) { r.Reads = []Read{{"t", 300, 3, "gone"}} }},
-		"from nowhere":                       {VerdictUnasked, func(r *run) { r.Checks = r.Checks[:2] }},
-		"gap":                                {AuditGap, func(r *run) { r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 4, 4 }},
-		"a jump after one replica's restart": {AuditGap, func(r *run) { r.jumpAfterKilling("r1") }},
-		"out of order":                       {AuditGap, func(r *run) { r.Audit[1], r.Audit[2] = r.Audit[2], r.Audit[1] }},
-		"against real time":                  {AuditAgainstTime, swapFirstTwo},
-		"stale read":                         {StaleRead, func(r *run) { r.Reads = []Read{{"t", 116, 1, "c0"}} }},
+		"in another tenant's log": {VerdictChanged, func(r *run) { r.Checks[1].Tenant = "other" }},
+		"read then rolled back":   {VerdictChanged, func(r *run) { r.Reads = []Read{{"t", 300, 4, "gone"}} }},
+		"read then replaced":      {VerdictChanged, func(r *run) { r.Reads = []Read{{"t", 300, 3, "gone"}} }},
+		"from nowhere":            {VerdictUnasked, func(r *run) { r.Checks = r.Checks[:2] }},
+		"gap":                     {AuditGap, func(r *run) { r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 4, 4 }},
+		"out of order":            {AuditGap, func(r *run) { r.Audit[1], r.Audit[2] = r.Audit[2], r.Audit[1] }},
+		"against real time":       {AuditAgainstTime, swapFirstTwo},
+		"stale read":              {StaleRead, func(r *run) { r.Reads = []Read{{"t", 116, 1, "c0"}} }},
 		"nobody confirmed": {NobodyConfirmed, func(r *run) {
 			for i := range r.Checks {
 				r.setOutcome(i, Inconclusive, "too_slow")
@@ -191,19 +191,10 @@ func TestVerifyFindsEachPlantedViolation(t *testing.T) {
 	}
 }
 
-func (r *run) jumpAfterKilling(replicas ...string) {
-	r.Replicas = []string{"r1", "r2", "r3"}
-	r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 2e15, 2e15
-	for _, name := range replicas {
-		r.Faults = append(r.Faults, Fault{FromMs: 150, ToMs: 160, Do: "kill", Node: name})
-	}
-}
-
 func TestVerifyAllowsWhatThePromisesAllow(t *testing.T) {
 	for name, change := range map[string]func(r *run){
-		"nothing":                             func(*run) {},
-		"a jump after most replicas' restart": func(r *run) { r.jumpAfterKilling("r1", "r2") },
-		"saved but never heard":               func(r *run) { r.Checks[1].Answers[0] = Answer{SentMs: 110, GotMs: 900, Outcome: Lost} },
+		"nothing":               func(*run) {},
+		"saved but never heard": func(r *run) { r.Checks[1].Answers[0] = Answer{SentMs: 110, GotMs: 900, Outcome: Lost} },
 		"resubmitted": func(r *run) {
 			r.Checks[0].Answers = append(r.Checks[0].Answers,
 				Answer{SentMs: 500, GotMs: 505, Outcome: Confirmed, Seq: 1}, Answer{SentMs: 600, GotMs: 605, Outcome: Refused})
@@ -322,4 +313,20 @@ func TestAFrontierAnswersAsAllItsEventsWould(t *testing.T) {
 		require.Equal(t, highest, f.highestBefore(ms).seq)
 	}
 	assert.Less(t, len(f.events), len(all)/10)
+}
+
+// The challenges between the two are only hashes, as they would be by then.
+func TestARepeatIsFoundAfterMillionsOfOthers(t *testing.T) {
+	r := soundRecord(2)
+	r.Checks[1].Challenge, r.Audit[1].Challenge = "c0", "c0"
+	found := new(Violations)
+	k := NewChecker(r.Truth, found)
+	k.Add(r.Checks[:1], r.Audit[:1])
+	for i := range 9_000_000 {
+		k.paired.add(strconv.Itoa(i))
+	}
+	k.Add(r.Checks[1:], r.Audit[1:])
+	k.Finish(nil, 0)
+	require.Equal(t, []Rule{ChallengeRepeated}, rulesIn(found))
+	assert.Equal(t, 1, found.List()[0].Count)
 }
