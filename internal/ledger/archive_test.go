@@ -209,17 +209,21 @@ func testReadsEndWhenTheirCallersLeaveAndHoldUpNoOtherTenant(t *testing.T) {
 
 // A coordinator has up to 64 look-ups under way, and gives each 1.5 s. If they queued for nearly that long, all would be given up.
 func TestACoordinatorsLookUpsInASlowArchiveEndInTime(t *testing.T) {
-	simtest.Test(t, testACoordinatorsLookUpsInASlowArchiveEndInTime)
+	simtest.Test(t, func(t *testing.T) {
+		t.Helper()
+		requireLookUpsInTime(t, 25*time.Millisecond)
+	})
 }
 
-func testACoordinatorsLookUpsInASlowArchiveEndInTime(t *testing.T) {
+func requireLookUpsInTime(t *testing.T, eachRequest time.Duration) {
+	t.Helper()
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	c := cluster.Client()
 	old := save(t, c, proposal(c, "north", "ann"))
 	outgrow(t, cluster)
 	awaitSnapshots(cluster, allArchived)
-	archive.Fault.Store(new(func(ctx context.Context) error { return sleep.For(ctx, 25*time.Millisecond) }))
+	archive.Fault.Store(new(func(ctx context.Context) error { return sleep.For(ctx, eachRequest) }))
 	var answered atomic.Int64
 	var callers sync.WaitGroup
 	for range 64 {

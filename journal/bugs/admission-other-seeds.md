@@ -52,4 +52,6 @@ The fourth fix made that test fail on its usual seed. A weight was then tuned, o
 | 0.2, 0.005 | 4 | Passes |
 | 0.3, 0.01 (kept) | 2 | Passes |
 
+**On new seeds.** Another developer (a model) played the whole package on the seeds 1001 to 1024, to which nothing was tuned. All pass on 23. `TestAHerdThatFitsIsNotRefused` fails on 1020, which was not traced.
+
 **Test.** `lab/known/admission-other-seeds.sh` is expected to fail. `TestSeedsThatShowedFlaws` plays one seed for each fixed cause.

@@ -34,4 +34,6 @@ Neither was kept. The last holds here, but refuses asks for a pause or a longer 
 
 **With [credits](../credits.md)** it is no better. A request that has been sent is now awaited for 10 s, and repeats cost less, but the lead still moves. That entry says what to try next.
 
+[A longer lease](../longer-lease.md) ended the elections and not the waits, and was not kept.
+
 **Test.** `lab/known/capacity-falls.sh` is expected to fail.

@@ -12,3 +12,5 @@ Both flagged only four of the five misplaced servers at that small scale, which 
 **Cause.** Not known. All nodes share those four cores, so verifiers that have machines of their own may not show it.
 
 **Test.** None. The command takes three minutes.
+
+**Since then,** [a cheaper fleet](../fleet-cost.md) has cured [a similar failure](../handshake-storm.md). No later run of this command is recorded here.

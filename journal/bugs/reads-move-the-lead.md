@@ -13,3 +13,5 @@ The throttle's rate was tried first as the measure, and the lead moved in five r
 **Cost.** On a long route the first page after a pause takes a few more round trips. Fast reads over a long route still have much on the way, so a link that narrows under them may still move the lead. Only Linux says what is unacknowledged.
 
 **Tests.** `TestAPacedFrameLeavesLittleOnTheWay` and `TestAPaceOpensUpOnALongRoute`.
+
+**Still open.** A tester (a model) saw the lead move once with a build of 0.6.0, when the link narrowed to 1 MB/s. No read failed. `lab/known` has no case for it.

@@ -32,3 +32,6 @@ But an agent stays with a coordinator that answers, and takes a refusal for full
 | Count a challenge that took 3 to 5 s, when its agent has left, as refused | A host could bring that about with a new, intricate border. It was not seen to flag anyone |
 
 **Tests.** `TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals`, which failed before, and `TestRecordingARefusalIsNoUptime`. `TestAHostEarnsNoExcuse` now also runs with a failing probe.
+
+**A second reading,** by a third model, found no fault. Its best lead was a probe that hangs: that uses up the tick's 2 s, so the write of the refusals fails too.
+But they are put back, and the next tick makes no probe and saves them. `TestRefusalsAreRecordedAfterAProbeThatHangsForTheWholeTick` now holds that. The starved runs were not repeated.

@@ -1,11 +1,13 @@
 #!/bin/bash
-# Admission's simulation should pass with any seed. This plays the test that fails with most.
+# Admission's simulation should pass with any seed. This plays each test with the seeds that it is known to fail with.
 . "$(dirname "$0")/lib/cluster.sh"
 cd "$lib/../../.." || exit
-name=TestAWanderingCapacityIsFollowedWithoutSwinging
-for seed in 5 27; do
-	said=$(CGO_ENABLED=0 go test ./internal/coordinator/admit -run "^$name\$" -seed $seed 2>&1) && continue
+failing=
+for pair in TestAWanderingCapacityIsFollowedWithoutSwinging:{5,27} TestAHerdThatFitsIsNotRefused:1020; do
+	name=${pair%:*}
+	said=$(CGO_ENABLED=0 go test ./internal/coordinator/admit -run "^$name\$" -seed "${pair#*:}" 2>&1) && continue
 	[[ $said == *"--- FAIL: $name"* ]] || setup_failed "$said"
-	shows "$name fails with the seed $seed"
+	failing+=" $pair"
 done
-holds "it passes with the seeds that it failed with"
+[ -z "$failing" ] || shows "these tests and seeds fail:$failing"
+holds "they pass with the seeds that they failed with"
