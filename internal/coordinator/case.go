@@ -19,6 +19,7 @@ import (
 // gathered is a case with the listing of each of its picks. Looking those up again at each stage would miss the cache.
 type gathered struct {
 	record.Case
+	shapes   shapes
 	listings [api.MaxVerifiers]*listed
 }
 
@@ -34,11 +35,14 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if err != nil {
 		return gathered{}, err
 	}
-	prepared := gathered{Case: record.Case{Record: rec, Region: shape.Region}}
+	prepared := gathered{Case: record.Case{Record: rec, Region: shape.Region}, shapes: shapes{border: shape}}
 	if terms.HasZones() {
-		if prepared.Zones, err = c.zones(ctx, terms.Tenant, catalog.ShapeID(terms.ZonesHash)); err != nil {
+		zones, err := c.zones(ctx, terms.Tenant, catalog.ShapeID(terms.ZonesHash))
+		if err != nil {
 			return gathered{}, err
 		}
+		prepared.shapes.zones = zones
+		prepared.Zones = zones.Zones
 	}
 	wasReady := c.Roster.Ready()
 	var failure error

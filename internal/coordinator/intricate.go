@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
@@ -13,30 +14,46 @@ import (
 	"regioncheck/internal/ledger"
 )
 
-// intricatePoints is the size of border from which one check may take milliseconds. Such checks stay out of the
+// intricatePoints is the size of a border or of its zones from which one check may take milliseconds. Such checks stay out of the
 // queue and its batches, where others would wait for them. They take turns, whose CPU time is charged to their tenant.
 const intricatePoints = 20_000
 
-// turnWait is how long an ask waits for a turn, since turns go to earlier checks first.
-const turnWait = 50 * time.Millisecond
+const (
+	// turnWait is how long an ask waits for a turn. Turns go to earlier work first, so a backlog refuses new asks.
+	turnWait = 50 * time.Millisecond
+	// longTurnWait is the same for work that is owed: a submission, a slot's challenge or a follow-up.
+	longTurnWait = ledger.SaveLife
+)
 
 func intricate(r *region.Region) bool { return r.Points() > intricatePoints }
 
-func newIntricateTurns() *fair.Turns {
+func intricateLimits() fair.Limits {
 	half := max(runtime.GOMAXPROCS(0)/2, 1)
-	return fair.NewTurns(fair.Limits{Each: half, All: half, Cores: 0.4 * float64(runtime.GOMAXPROCS(0)), Burst: time.Second})
+	return fair.Limits{Each: half, All: half, Cores: 0.4 * float64(runtime.GOMAXPROCS(0)), Burst: time.Second}
 }
 
-// onCore does one check's work, outside a batch. In an intricate region it waits so long for the tenant's turn.
-func (c *Coordinator) onCore(ctx context.Context, wait time.Duration, tenant string, r *region.Region, work func()) error {
-	if !intricate(r) {
-		return c.inQueue(work)
+func refuseIntricate() error {
+	return api.RetryLater(api.CodeOverloaded, time.Second+rand.N(time.Second), "checks in intricate regions have used this tenant's share of the coordinator")
+}
+
+// onCore does one check's work, outside a batch. With intricate shapes it waits so long for the tenant's turn.
+func (c *Coordinator) onCore(ctx context.Context, wait time.Duration, tenant string, s shapes, work func()) error {
+	if s.intricate() {
+		return c.inTurn(ctx, wait, tenant, work)
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	return c.inQueue(work)
+}
+
+// inTurn does work in the tenant's turn, for which it waits so long. If ctx ends first, it returns that one's error.
+func (c *Coordinator) inTurn(ctx context.Context, wait time.Duration, tenant string, work func()) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	end, err := c.turns.Take(ctx, tenant)
+	end, err := c.turns.Take(waiting, tenant)
 	if err != nil {
-		return api.RetryLater(api.CodeOverloaded, time.Second+rand.N(time.Second), "checks in intricate regions have used this tenant's share of the coordinator")
+		return cmp.Or(ctx.Err(), refuseIntricate())
 	}
 	defer end()
 	return web.Contain(work)
@@ -51,9 +68,9 @@ func (c *Coordinator) inQueue(work func()) (err error) {
 // judgeAndSaveApart does the work of the queue's lines for one submission, whose roll has been called.
 func (c *Coordinator) judgeAndSaveApart(p *pending) {
 	onCore := func(work func()) error {
-		return c.onCore(context.Background(), ledger.SaveLife, accountOf(&p.Record.Challenge.Terms), p.Largest(), work)
+		return c.onCore(context.Background(), longTurnWait, accountOf(&p.Record.Challenge.Terms), p.shapes, work)
 	}
-	if err := onCore(func() { c.judge(p) }); err != nil {
+	if err := onCore(timeJudging(p.shapes, func() { c.judge(p) })); err != nil {
 		c.submitted.end(p, ledger.Result{Err: err})
 		return
 	}

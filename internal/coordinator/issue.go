@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"regioncheck/api"
@@ -16,13 +17,14 @@ import (
 	"regioncheck/internal/protocol/challenge"
 )
 
-// admitted is an ask that has passed every test that is cheap or may have to wait.
+// admitted is an ask that has passed every test that is cheap. Its shapes are found next, and then its plan.
 type admitted struct {
 	*api.Ask
 	tenant string
 	// account is whose share of the service it takes.
 	account string
 	fresh   uint32 // the tenant's FreshSeconds
+	shapes  shapes
 	plan    *plan
 	now     ledger.Instant
 	// picked, if set, is taken in place of the verifiers around the region.
@@ -37,14 +39,45 @@ func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (i
 	if err := checkAsk(ask); err != nil {
 		return nil, err
 	}
-	a, err := c.admit(ctx, tenant, ask)
+	a, err := c.admit(tenant, tenant, ask)
 	if err != nil {
 		return nil, err
 	}
-	if refusal := c.onCore(ctx, turnWait, tenant, a.plan.region, func() { issued, err = c.issue(a) }); refusal != nil {
-		return nil, refusal
+	return c.issueApart(ctx, a)
+}
+
+// issueApart finishes an ask that may have to wait: for the catalog, for its shapes or for its tenant's turn.
+func (c *Coordinator) issueApart(ctx context.Context, a *admitted) (_ *api.Challenge, err error) {
+	a.shapes, err = c.shapesOf(ctx, a.tenant, a.Ask)
+	if err != nil {
+		return nil, err
 	}
-	return issued, err
+	return c.issueOnCore(ctx, turnWait, a, c.issue)
+}
+
+// issueOnCore gives an ask that has its shapes a core and a plan, and then calls issue.
+func (c *Coordinator) issueOnCore(ctx context.Context, wait time.Duration, a *admitted, issue issuer) (issued *api.Challenge, err error) {
+	if a.shapes.intricate() {
+		issue = c.promised.limit(issue)
+	}
+	refusal := c.onCore(ctx, wait, a.account, a.shapes, func() {
+		a.now, err = c.now() // Its waits must not shorten the challenge's life.
+		if err == nil {
+			issued, err = c.withPlan(a, issue)
+		}
+	})
+	return issued, cmp.Or(refusal, err)
+}
+
+// An issuer makes the challenge of an ask that has its plan.
+type issuer func(*admitted) (*api.Challenge, error)
+
+func (c *Coordinator) withPlan(a *admitted, issue issuer) (_ *api.Challenge, err error) {
+	a.plan, err = c.planOf(a.tenant, a.shapes.border)
+	if err != nil {
+		return nil, err
+	}
+	return issue(a)
 }
 
 // answerAsks issues a batch of tenants' challenges.
@@ -56,31 +89,45 @@ func (c *Coordinator) answerAsks(calls []web.Call) {
 	c.metrics.stages.Done(stages.Ask, calls[0].Arrived, len(calls))
 }
 
-// answerAsk leaves an ask that must wait for its region to a goroutine of its own.
+// answerAsk leaves an ask that must wait to a goroutine of its own.
 func (c *Coordinator) answerAsk(call web.Call) {
 	ask := new(api.Ask)
-	err := call.Decode(ask)
-	if err == nil {
-		err = checkTenantsAsk(ask)
+	a, err := c.admitCall(call, ask)
+	if err != nil {
+		c.admission.TurnedAway(call.Tenant)
+		c.countAsk(call.Tenant, ask.Region, err)
+		call.Answer(nil, err)
+		return
 	}
-	var a *admitted
-	if err == nil {
-		var plan *plan
-		if c.resolveRegion(noWait, call.Tenant, ask) == nil {
-			plan = c.planAtHand(call.Tenant, ask.Region)
-		}
-		if plan == nil {
-			go call.AnswerApart(func(ctx context.Context) (any, error) { return c.Issue(ctx, call.Tenant, ask) })
-			return
-		}
-		a, err = c.admitFor(plan, call.Tenant, call.Tenant, ask)
+	a.shapes, err = c.shapesOf(noWait, call.Tenant, ask)
+	if errors.Is(err, noWait.Err()) || err == nil && a.shapes.intricate() {
+		go call.AnswerApart(func(ctx context.Context) (any, error) {
+			issued, err := c.issueApart(ctx, a)
+			c.countAsk(call.Tenant, ask.Region, err)
+			return issued, err
+		})
+		return
 	}
 	var issued *api.Challenge
 	if err == nil {
-		issued, err = c.issue(a)
+		issued, err = c.withPlan(a, c.issue)
 	}
 	c.countAsk(call.Tenant, ask.Region, err)
 	call.Answer(issued, err)
+}
+
+// admitCall reads a call into ask and admits it, unless its caller has left.
+func (c *Coordinator) admitCall(call web.Call, ask *api.Ask) (*admitted, error) {
+	if err := call.Context.Err(); err != nil {
+		return nil, err
+	}
+	if err := call.Decode(ask); err != nil {
+		return nil, err
+	}
+	if err := checkTenantsAsk(ask); err != nil {
+		return nil, err
+	}
+	return c.admit(call.Tenant, call.Tenant, ask)
 }
 
 func (c *Coordinator) countAsk(tenant, region string, err error) {
@@ -103,18 +150,12 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 	return problem
 }
 
-func (c *Coordinator) admit(ctx context.Context, tenant string, ask *api.Ask) (*admitted, error) {
-	if err := c.resolveRegion(ctx, tenant, ask); err != nil {
+// admit takes room for an ask from an account's share. It comes before any work on the ask's regions, so that an ask
+// which fails there has been paid for too.
+func (c *Coordinator) admit(tenantName, account string, ask *api.Ask) (*admitted, error) {
+	if err := web.NeedFresh(c.Catalog); err != nil {
 		return nil, err
 	}
-	plan, err := c.freshPlanFor(ctx, tenant, ask.Region)
-	if err != nil {
-		return nil, err
-	}
-	return c.admitFor(plan, tenant, tenant, ask)
-}
-
-func (c *Coordinator) admitFor(plan *plan, tenantName, account string, ask *api.Ask) (*admitted, error) {
 	now, err := c.now()
 	if err := cmp.Or(err, c.stepAside()); err != nil {
 		return nil, err
@@ -134,7 +175,7 @@ func (c *Coordinator) admitFor(plan *plan, tenantName, account string, ask *api.
 	if refusal := c.admission.Admit(account, limitedAs(ask), subjectRate); refusal.Refused() {
 		return nil, c.refuse(refusal, 1)
 	}
-	return &admitted{ask, tenantName, account, tenant.FreshSeconds, plan, now, nil, 0}, nil
+	return &admitted{Ask: ask, tenant: tenantName, account: account, fresh: tenant.FreshSeconds, now: now}, nil
 }
 
 func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
@@ -200,27 +241,12 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	return issued, nil
 }
 
-// planAtHand returns the plan of a region whose asks a loop can answer, or nil.
-func (c *Coordinator) planAtHand(tenant, name string) *plan {
-	if plan, err := c.freshPlanFor(noWait, tenant, name); err == nil && !intricate(plan.region) {
-		return plan
-	}
-	return nil
-}
-
-func (c *Coordinator) freshPlanFor(ctx context.Context, tenant, name string) (*plan, error) {
-	if err := web.NeedFresh(c.Catalog); err != nil {
-		return nil, err
-	}
-	return c.planFor(ctx, tenant, name)
-}
-
 func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {
-	entry, err := c.regionFor(ctx, tenant, name)
+	border, err := c.borderOf(ctx, tenant, name)
 	if err != nil {
 		return nil, err
 	}
-	return c.planOfShape(ctx, tenant, entry.Current())
+	return c.planOf(tenant, border)
 }
 
 func (c *Coordinator) regionFor(ctx context.Context, tenant, name string) (*catalog.Region, error) {
@@ -240,16 +266,13 @@ func (c *Coordinator) regionFor(ctx context.Context, tenant, name string) (*cata
 	return entry, nil
 }
 
-func (c *Coordinator) planOfShape(ctx context.Context, tenant, id string) (*plan, error) {
-	shape, err := c.Catalog.Shape(ctx, tenant, id)
-	if err != nil {
-		return nil, err
-	}
+// planOf does geometry on the border for every verifier, unless the plan has been made before.
+func (c *Coordinator) planOf(tenant string, border *catalog.Shape) (*plan, error) {
 	fleet, err := c.currentFleet()
 	if err != nil {
 		return nil, err
 	}
-	return fleet.plan(shape).within(c.Catalog.Snapshot().CountriesOf(tenant)), nil
+	return fleet.plan(border).within(c.Catalog.Snapshot().CountriesOf(tenant)), nil
 }
 
 // present returns the challenge as the prover gets it: sealed, with a pass for each verifier.

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
@@ -19,32 +20,38 @@ func (c *Coordinator) answerPreparations(calls []web.Call) {
 	web.Flush(calls)
 }
 
+// answerPreparation takes its room first, so that one which fails has been paid for too.
 func (c *Coordinator) answerPreparation(call web.Call) {
+	if refusal := c.admission.Work(call.Tenant); refusal.Refused() {
+		call.Answer(nil, c.refuse(refusal, 1))
+		return
+	}
 	var request api.PreparationRequest
 	err := call.Decode(&request)
 	// It has no subject, so anything stands in for one.
 	ask := &api.Ask{Region: request.Region, Hint: request.Hint, Policy: request.Policy, Subject: "-", SubjectKey: "-"}
-	if err = cmp.Or(err, checkAsk(ask)); err != nil {
+	if err := cmp.Or(call.Context.Err(), err, checkAsk(ask), web.NeedFresh(c.Catalog)); err != nil {
 		call.Answer(nil, err)
-	} else if plan := c.planAtHand(call.Tenant, ask.Region); plan != nil {
-		call.Answer(c.likely(plan, call.Tenant, ask))
+	} else if border, err := c.borderOf(noWait, call.Tenant, ask.Region); err == nil && !intricate(border.Region) {
+		call.Answer(c.likely(border, call.Tenant, ask))
 	} else {
 		go call.AnswerApart(func(ctx context.Context) (any, error) { return c.likelyApart(ctx, call.Tenant, ask) })
 	}
 }
 
 func (c *Coordinator) likelyApart(ctx context.Context, tenant string, ask *api.Ask) (prepared *api.Preparation, err error) {
-	plan, err := c.freshPlanFor(ctx, tenant, ask.Region)
+	border, err := c.borderOf(ctx, tenant, ask.Region)
 	if err != nil {
 		return nil, err
 	}
-	refusal := c.onCore(ctx, turnWait, tenant, plan.region, func() { prepared, err = c.likely(plan, tenant, ask) })
+	refusal := c.onCore(ctx, turnWait, tenant, shapes{border: border}, func() { prepared, err = c.likely(border, tenant, ask) })
 	return prepared, cmp.Or(refusal, err)
 }
 
-func (c *Coordinator) likely(plan *plan, tenant string, ask *api.Ask) (*api.Preparation, error) {
-	if refusal := c.admission.Work(tenant); refusal.Refused() {
-		return nil, c.refuse(refusal, 1)
+func (c *Coordinator) likely(border *catalog.Shape, tenant string, ask *api.Ask) (*api.Preparation, error) {
+	plan, err := c.planOf(tenant, border)
+	if err != nil {
+		return nil, err
 	}
 	choices, _, err := c.pick(plan, ask)
 	if err != nil {

@@ -3,12 +3,12 @@ package coordinator
 // This file has what differs for the checks of watched servers.
 
 import (
-	"cmp"
 	"context"
 	"strings"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
@@ -48,7 +48,7 @@ func (c *Coordinator) IssueForServer(ctx context.Context, tenant string, ask *Se
 	if err := checkAsk(&ask.Ask); err != nil {
 		return nil, err
 	}
-	plan, err := c.planForServer(ctx, tenant, ask)
+	border, err := c.borderOfServer(ctx, tenant, ask)
 	if err != nil {
 		return nil, err
 	}
@@ -56,21 +56,23 @@ func (c *Coordinator) IssueForServer(ctx context.Context, tenant string, ask *Se
 	if ask.Owed {
 		account = owedAccount(tenant)
 	}
-	a, err := c.admitFor(plan, tenant, account, &ask.Ask)
+	a, err := c.admit(tenant, account, &ask.Ask)
 	if err != nil {
 		return nil, err
 	}
+	a.shapes.border = border
 	if ask.Slot == nil {
-		refusal := c.onCore(ctx, turnWait, account, plan.region, func() { issued, err = c.issue(a) })
-		return issued, cmp.Or(refusal, err)
-	}
-	if a.now.Epoch != ask.Slot.Epoch || plan.speed != ask.Slot.Speed {
-		return nil, web.Unavailable("the terms of this slot's challenge have just changed")
+		return c.issueOnCore(ctx, turnWait, a, c.issue)
 	}
 	a.slotMs = ask.Slot.IssuedMs
 	a.fresh = ask.Slot.FreshSeconds
-	bug := c.inQueue(func() { issued, err = c.issue(a) })
-	if err := cmp.Or(bug, err); err != nil {
+	issued, err = c.issueOnCore(ctx, longTurnWait, a, func(a *admitted) (*api.Challenge, error) {
+		if a.now.Epoch != ask.Slot.Epoch || a.plan.speed != ask.Slot.Speed {
+			return nil, web.Unavailable("the terms of this slot's challenge have just changed")
+		}
+		return c.issue(a)
+	})
+	if err != nil {
 		return nil, err
 	}
 	for _, target := range issued.Verifiers {
@@ -79,14 +81,14 @@ func (c *Coordinator) IssueForServer(ctx context.Context, tenant string, ask *Se
 	return issued, nil
 }
 
-func (c *Coordinator) planForServer(ctx context.Context, tenant string, ask *ServerAsk) (*plan, error) {
+func (c *Coordinator) borderOfServer(ctx context.Context, tenant string, ask *ServerAsk) (*catalog.Shape, error) {
 	if ask.Slot == nil {
-		return c.freshPlanFor(ctx, tenant, ask.Region)
+		return c.borderOf(ctx, tenant, ask.Region)
 	}
 	if err := c.Catalog.Snapshot().CheckRegion(tenant, ask.Region); err != nil {
 		return nil, err
 	}
-	return c.planOfShape(ctx, tenant, ask.Slot.Border)
+	return c.Catalog.Shape(ctx, tenant, ask.Slot.Border)
 }
 
 // tellOf tells ServerSubmits of the first submission of a challenge that was owed, unless its reports are malformed.

@@ -184,7 +184,7 @@ func (c *Coordinator) isFirst(s *submitting, nowMs int64) bool {
 // beginAtOnce gives the submission a new save, if that takes no wait and little time.
 func (c *Coordinator) beginAtOnce(s *submitting) bool {
 	p, err := c.newPending(noWait, s)
-	if err != nil || intricate(p.Largest()) {
+	if err != nil || p.shapes.intricate() {
 		return false
 	}
 	s.save = c.submitted.begin(p)

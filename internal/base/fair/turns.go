@@ -72,6 +72,13 @@ func (t *Turns) Take(ctx context.Context, owner string) (end func(), err error) 
 	}, nil
 }
 
+// CPUTime does some of the work of a turn that is charged, and returns the CPU time that it took.
+func CPUTime(work func()) time.Duration {
+	before := threadTime()
+	work()
+	return threadTime() - before
+}
+
 // Charge charges an owner for CPU time that was spent outside its turns.
 func (t *Turns) Charge(owner string, cpu time.Duration) { t.account(owner).charge(t.timeToEarn(cpu)) }
 

@@ -282,3 +282,25 @@ func TestAShapeIsChargedForTheMemoryThatItTakes(t *testing.T) {
 		assert.InDelta(t, 0.8, float64(after.HeapAlloc-before.HeapAlloc)/float64(r.Footprint()), 0.25)
 	}
 }
+
+func TestZonesAreChargedForTheMemoryThatTheyTake(t *testing.T) {
+	var features []string
+	for i := range 1000 {
+		x := float64(i) / 100
+		features = append(features, fmt.Sprintf(
+			`{"type":"Feature","properties":{"name":"%d","centre":[%f,0.0002]},"geometry":{"type":"Polygon","coordinates":[[[%f,0],[%f,0],[%[3]f,0.0006],[%[3]f,0]]]}}`,
+			i, x+0.0002, x, x+0.0006))
+	}
+	zones, err := region.ParseZones([]byte(`{"type":"FeatureCollection","features":[`+strings.Join(features, ",")+`]}`), region.Options{NameBy: "name"})
+	require.NoError(t, err)
+	encoded := zones.Encode()
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	shape, err := decodeShape(encoded)
+	require.NoError(t, err)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	assert.InDelta(t, 0.8, float64(after.HeapAlloc-before.HeapAlloc)/float64(shape.footprint()), 0.2)
+}

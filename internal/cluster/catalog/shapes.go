@@ -46,6 +46,8 @@ type Shape struct {
 	Zones *region.Zones
 	// Plan is for what the coordinator works out from the region, so that both are dropped together.
 	Plan atomic.Value
+	// JudgeTime is the CPU time, in nanoseconds, that judging a check against it has lately taken, or 0 if that is not known.
+	JudgeTime atomic.Int64
 
 	holding *fair.Holding
 }
@@ -158,7 +160,7 @@ func decodeShape(encoded []byte) (*Shape, error) {
 
 func (s *Shape) footprint() int {
 	if s.Zones != nil {
-		return 2 * s.Region.Footprint() // Each zone is indexed by itself too.
+		return s.Zones.Footprint()
 	}
 	return s.Region.Footprint()
 }

@@ -141,6 +141,21 @@ func (c *Controller) Submitted(tenant string, lag time.Duration) {
 	}
 }
 
+// readsPerAsk is how many asks can be read and refused for the cost of one that is admitted.
+const readsPerAsk = 8
+
+// TurnedAway charges a tenant's share of the cores for an ask that was taken, and ended before Admit gave it room. Full
+// would otherwise never refuse a flood of those, and the budget would be cut for the other tenants alone.
+func (c *Controller) TurnedAway(tenant string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := c.own[1].account(tenant)
+	a.turnedAway++
+	if a.turnedAway%readsPerAsk == 0 {
+		c.take(c.now(), tenant, c.own[1:], true)
+	}
+}
+
 // Work takes room on the cores alone, for a request that leads to no check.
 func (c *Controller) Work(tenant string) Refusal {
 	c.mu.Lock()

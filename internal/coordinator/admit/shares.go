@@ -25,6 +25,8 @@ type account struct {
 	bucket *rate.Limiter // nil while there is no limit
 	asked  int           // since the last tally
 	demand float64       // asks a second
+	// turnedAway counts its asks that were read and not admitted.
+	turnedAway int
 	// Until batchUntil, it may overdraw a shallow resource by a batch.
 	batchUntil time.Duration
 }

@@ -23,6 +23,12 @@ func (r *Region) Footprint() (size int) {
 	return size
 }
 
+// zoneBytes is the memory of a zone beside its rings: its sites, its name and the roots of its indexes.
+const zoneBytes = 6 << 10
+
+// Footprint is about the most memory that the zones take, in bytes. Each is indexed by itself, and again in the union.
+func (z *Zones) Footprint() int { return 2*z.union.Footprint() + zoneBytes*len(z.areas) }
+
 // CentreOf returns the centre of a region that Encode wrote, without decoding the rest.
 func CentreOf(encoded []byte) geo.Point {
 	in := codec.NewReader(encoded)

@@ -33,10 +33,14 @@ func newWinding(rings []ring) *winding {
 	return w
 }
 
-func (w *winding) contains(p geo.Point) bool {
+// spotOf is where p is taken to be. Looking east and north of a point on the map's edge would leave the map.
+func spotOf(p geo.Point) vertex {
 	v := snap(p.Lon*stepsPerDegree, p.Lat*stepsPerDegree)
-	// Looking east and north of a point on the map's edge would leave the map.
-	v = vertex{min(v.x, mapEast-1), min(v.y, mapNorth-1)}
+	return vertex{min(v.x, mapEast-1), min(v.y, mapNorth-1)}
+}
+
+func (w *winding) contains(p geo.Point) bool {
+	v := spotOf(p)
 	count, _ := w.leftOf(v, vertex{v.x + 1, v.y})
 	return count > 0
 }

@@ -39,14 +39,6 @@ type Case struct {
 	Verifiers []*Verifier
 }
 
-// Largest returns whichever of the region and its zones has more points, which the work of deciding grows with.
-func (c Case) Largest() *region.Region {
-	if c.Zones != nil && c.Zones.Union().Points() > c.Region.Points() {
-		return c.Zones.Union()
-	}
-	return c.Region
-}
-
 // scratch is the working memory of one call of Decide.
 type scratch struct {
 	batch   sig.Batch
