@@ -35,13 +35,18 @@ func (e *NotConfirmedError) Error() string {
 	return fmt.Sprintf("the verdict is %s (%s)", e.Claims.Outcome, e.Claims.Reason)
 }
 
-// NotNearError is a true, fresh verdict for what was wanted, which proves no holder of the key within Km.
+// NotNearError is a true, fresh verdict for what was wanted, which proves no holder of the key within Km, or has a Doubt.
 type NotNearError struct {
 	Claims *api.Claims
 	Km     float64
+	// Doubt is set if the key is near enough, but the ask's device or previous verdict speaks against the subject.
+	Doubt Doubt
 }
 
 func (e *NotNearError) Error() string {
+	if e.Doubt != "" {
+		return fmt.Sprintf("the verdict is not CONFIRMED, and has the doubt %s", e.Doubt)
+	}
 	return fmt.Sprintf("the verdict (%s) does not prove the key within %v km of the region", e.Claims.Reason, e.Km)
 }
 
@@ -80,18 +85,25 @@ func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, 
 // of CONFIRMED, that a holder of the key was within km of the region. That is not CONFIRMED: every
 // neighbouring place is near too, even one that the verdict shows to be outside. Use it only to
 // back or contradict another check of location.
+//
+// Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device. See Want.NearDespite.
 func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*api.Claims, error) {
 	if err := checkDistance(km); err != nil {
 		return nil, err
 	}
 	claims, err := g.readAtAddress(ctx, token, &want)
-	if err == nil && decision.BoundKm(want.finding(claims)) > km {
-		return nil, &NotNearError{claims, km}
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && !decision.ClearOfZones(&claims.Finding, want.ZonesByDevice) {
+	switch doubt := decision.StatedDoubt(&claims.Finding, want.NearDespite...); {
+	case decision.BoundKm(want.finding(claims)) > km:
+		return nil, &NotNearError{Claims: claims, Km: km}
+	case !decision.ClearOfZones(&claims.Finding, want.ZonesByDevice):
 		return nil, &NotClearError{claims}
+	case doubt != "" && claims.Outcome != api.Confirmed:
+		return nil, &NotNearError{Claims: claims, Km: km, Doubt: doubt}
 	}
-	return claims, err
+	return claims, nil
 }
 
 func checkDistance(km float64) error {

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
@@ -20,6 +19,8 @@ const (
 	earliestShare, latestShare = 0.6, 0.9
 	// leastPause bounds how often a session checks by itself, however near the border its subject is.
 	leastPause = time.Second
+	// stepLimit bounds a check, and a call's wait for its turn.
+	stepLimit = api.ChallengeLife
 )
 
 // SessionConfig says whom a Session is about, and how to check them.
@@ -30,35 +31,62 @@ type SessionConfig struct {
 	Wants  []Want
 	NearKm float64
 	// Check adds the device's present position to the ask and makes one check, as with client.Client.Check.
-	// A session never calls it twice at once.
+	// It must end with its context. A session never calls it twice at once.
 	Check func(context.Context, api.Ask) (*api.Verdict, error)
+	// Previous is where all of the subject's sessions keep their newest verdict. Without it travel is followed only
+	// within this session, and signing out clears a doubt.
+	Previous PreviousStore
+}
+
+// A PreviousStore keeps one token for one subject, such as in a column of the tenant's table of accounts.
+// An error of either method fails the check.
+type PreviousStore interface {
+	// Load returns the token that was last saved, or "" if there is none.
+	Load(context.Context) (string, error)
+	Save(ctx context.Context, token string) error
+}
+
+// ownPrevious is the store of a session that was given none.
+type ownPrevious struct{ token string }
+
+func (p *ownPrevious) Load(context.Context) (string, error) { return p.token, nil }
+
+func (p *ownPrevious) Save(_ context.Context, token string) error {
+	p.token = token
+	return nil
 }
 
 // A Session keeps one subject's newest verdict fresh, so that a wager waits for no check. It is safe for concurrent use.
 //
-// It holds at most one verdict, with the address that was checked. While that verdict passes, a timer replaces it
+// It holds the result of its last check, with the address that was checked. While that is a pass, a timer replaces it
 // before it expires. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is
 // a retry-later to the timer's check, which says nothing about the subject. With no pass there is no timer, and the next
 // call checks. Each ask carries the newest verdict, passed or not, so that the service can find impossible travel.
+//
+// One check runs at a time, and the calls that waited for it share its result. A call waits at most 30 s for its turn,
+// and a check has 30 s more. The sessions of all languages are held to api/session-cases.json.
 type Session struct {
 	config SessionConfig
-	// turn is full while a check runs. It guards previous and previousSeq.
-	turn        chan struct{}
-	previous    string
-	previousSeq uint64
+	// turn is full while a check runs. It guards config.Previous, and newestSeq, which is zero until the first verdict.
+	turn      chan struct{}
+	newestSeq uint64
 
 	mu     sync.Mutex
-	held   *heldVerdict
+	last   *checkResult
 	timer  *time.Timer
 	closed bool
-	// news counts the calls of Recheck. A verdict whose check began before the latest is never held.
-	news atomic.Uint64
+	// news counts the calls of Recheck. A check that began before the latest serves no wager but the one that began it.
+	news uint64
 }
 
-type heldVerdict struct {
-	token, address string
-	want           Want
-	news           uint64
+// A checkResult has a token and what is wanted of it, or else an error.
+type checkResult struct {
+	address string
+	// news is the session's count when the check began.
+	news  uint64
+	token string
+	want  Want
+	err   error
 }
 
 // ErrSessionClosed is the error of a Session after Close.
@@ -68,6 +96,9 @@ var ErrSessionClosed = errors.New("the session is closed")
 func NewSession(config SessionConfig) (*Session, error) {
 	if len(config.Wants) == 0 || config.Wants[0].SubjectKey == nil {
 		return nil, fmt.Errorf("%w: a session needs a Want with a SubjectKey", ErrBadWant)
+	}
+	if config.Previous == nil {
+		config.Previous = new(ownPrevious)
 	}
 	return &Session{config: config, turn: make(chan struct{}, 1)}, nil
 }
@@ -91,21 +122,25 @@ func (s *Session) Locate(ctx context.Context, address string) (*Location, error)
 		if newer := s.current(); newer != nil && newer != seen && newer.address == address {
 			return s.weigh(ctx, newer)
 		}
-		if s.previous == "" {
+		if s.newestSeq == 0 {
 			trigger = api.TriggerSignIn
 		}
-		s.hold(nil, 0)
-		return s.check(ctx, address, trigger)
+		return s.checkForCaller(ctx, address, trigger)
 	})
 }
 
-// Recheck drops any pass and checks now. It is for news that only the tenant has, such as that the device has moved.
+// Recheck drops any pass, and answers by a check that begins after this call. It is for news that only the tenant has,
+// such as that the device has moved.
 func (s *Session) Recheck(ctx context.Context, address string, trigger api.Trigger) (*Location, error) {
-	s.news.Add(1)
-	s.hold(nil, 0)
+	s.mu.Lock()
+	s.news++
+	news := s.news
+	s.mu.Unlock()
 	return s.inTurn(ctx, func() (*Location, error) {
-		s.hold(nil, 0)
-		return s.check(ctx, address, trigger)
+		if last, _ := s.state(); last != nil && last.news >= news && last.address == address {
+			return s.weigh(ctx, last)
+		}
+		return s.checkForCaller(ctx, address, trigger)
 	})
 }
 
@@ -117,32 +152,42 @@ func (s *Session) Close() {
 	s.hold(nil, 0)
 }
 
-func (s *Session) current() *heldVerdict {
+func (s *Session) state() (last *checkResult, news uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.held
+	return s.last, s.news
 }
 
-// hold replaces the held verdict, which may be nil. It is refreshed after the wait, unless that is zero.
-func (s *Session) hold(verdict *heldVerdict, wait time.Duration) {
+// current returns the last result, unless there has been news since its check began.
+func (s *Session) current() *checkResult {
+	if last, news := s.state(); last != nil && last.news == news {
+		return last
+	}
+	return nil
+}
+
+// hold replaces the last result, perhaps with nil. It is refreshed after the wait, unless that is zero.
+func (s *Session) hold(result *checkResult, wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.timer != nil {
 		s.timer.Stop()
 	}
-	if s.closed || verdict != nil && verdict.news != s.news.Load() {
-		s.held = nil
+	if s.closed {
+		s.last = nil
 		return
 	}
-	s.held = verdict
+	s.last = result
 	if wait > 0 {
-		s.timer = time.AfterFunc(wait, func() { s.refresh(verdict) })
+		s.timer = time.AfterFunc(wait, func() { s.refresh(result) })
 	}
 }
 
 func (s *Session) inTurn(ctx context.Context, work func() (*Location, error)) (*Location, error) {
 	select {
 	case s.turn <- struct{}{}:
+	case <-time.After(stepLimit):
+		return nil, fmt.Errorf("wait for the session's earlier checks: %w", context.DeadlineExceeded)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -156,81 +201,124 @@ func (s *Session) inTurn(ctx context.Context, work func() (*Location, error)) (*
 	return work()
 }
 
+// checkForCaller needs the turn.
+func (s *Session) checkForCaller(ctx context.Context, address string, trigger api.Trigger) (*Location, error) {
+	s.hold(nil, 0)
+	result, found := s.check(ctx, address, trigger)
+	// That one caller has left is no failure for those that wait.
+	if result.err == nil || ctx.Err() == nil {
+		s.hold(result, refreshWait(found, &result.want))
+	}
+	return found, result.err
+}
+
 // refresh has no caller to tell of a failure. The next call of Locate checks again, and gets its own answer.
-func (s *Session) refresh(pass *heldVerdict) {
-	ctx, cancel := context.WithTimeout(context.Background(), api.ChallengeLife)
-	defer cancel()
-	_, _ = s.inTurn(ctx, func() (found *Location, err error) {
-		if s.current() == pass {
-			found, err = s.check(ctx, pass.address, api.TriggerTimer)
+func (s *Session) refresh(pass *checkResult) {
+	ctx := context.Background()
+	_, _ = s.inTurn(ctx, func() (*Location, error) {
+		if s.current() != pass {
+			return nil, ErrStale
 		}
-		if err != nil && s.current() == pass {
-			s.hold(s.afterFailure(ctx, pass, err))
+		result, found := s.check(ctx, pass.address, api.TriggerTimer)
+		if wait := s.postponement(ctx, pass, result.err); wait > 0 {
+			s.hold(pass, wait)
+		} else {
+			s.hold(result, refreshWait(found, &result.want))
 		}
-		return found, err
+		return found, result.err
 	})
 }
 
-// afterFailure returns what to hold, and for how long, once the timer's check has ended in an error.
-func (s *Session) afterFailure(ctx context.Context, pass *heldVerdict, failure error) (*heldVerdict, time.Duration) {
+// postponement returns when to try the timer's check again if the pass outlasts its failure, and otherwise zero.
+func (s *Session) postponement(ctx context.Context, pass *checkResult, failure error) time.Duration {
 	problem, refused := errors.AsType[*api.Problem](failure)
 	if !refused || !problem.Temporary() {
-		return nil, 0
+		return 0
 	}
 	if _, err := s.weigh(ctx, pass); err != nil {
-		return nil, 0
+		return 0
 	}
 	wait := max(problem.RetryAfter(), leastPause)
-	return pass, wait + rand.N(wait)
+	return wait + rand.N(wait)
 }
 
-// check needs the turn. After an error it leaves the held verdict as it was.
-func (s *Session) check(ctx context.Context, address string, trigger api.Trigger) (*Location, error) {
-	news := s.news.Load()
-	verdict, err := s.config.Check(ctx, s.ask(address, trigger))
-	if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.Code == api.CodeBadPrevious {
-		s.previous = "" // Its signing key has been revoked.
-		verdict, err = s.config.Check(ctx, s.ask(address, trigger))
-	}
+// check needs the turn. It holds nothing, and the location is nil if the result is an error.
+func (s *Session) check(ctx context.Context, address string, trigger api.Trigger) (*checkResult, *Location) {
+	ctx, cancel := context.WithTimeout(ctx, stepLimit)
+	defer cancel()
+	_, news := s.state()
+	failed := func(err error) *checkResult { return &checkResult{address: address, news: news, err: err} }
+	previous, err := s.config.Previous.Load(ctx)
 	if err != nil {
-		return nil, err
+		return failed(fmt.Errorf("load the previous verdict: %w", err)), nil
+	}
+	verdict, err := s.obtain(ctx, s.ask(address, trigger, previous))
+	if err != nil {
+		return failed(err), nil
 	}
 	chosen := slices.IndexFunc(s.config.Wants, func(w Want) bool { return w.Region == verdict.Region })
-	next := &heldVerdict{token: verdict.Token, address: address, want: s.config.Wants[max(chosen, 0)], news: news}
-	next.want.Address = api.Addresses{address}
-	found, err := s.weigh(ctx, next)
+	result := &checkResult{address: address, news: news, token: verdict.Token, want: s.config.Wants[max(chosen, 0)]}
+	result.want.Address = api.Addresses{address}
+	found, err := s.weigh(ctx, result)
 	if err == nil || errors.Is(err, ErrStale) { // At the border a true verdict has no life at all.
-		err = errors.Join(err, s.remember(next.token))
+		err = errors.Join(err, s.remember(ctx, result.token, previous))
 	}
 	if err != nil {
-		return nil, err
+		return failed(err), nil
 	}
-	s.hold(next, refreshWait(found, &next.want))
-	return found, nil
+	return result, found
+}
+
+// obtain makes the check, and repeats it without what the service cannot take.
+func (s *Session) obtain(ctx context.Context, ask api.Ask) (*api.Verdict, error) {
+	verdict, err := s.config.Check(ctx, ask)
+	switch problem, refused := errors.AsType[*api.Problem](err); {
+	case refused && problem.Code == api.CodeBadPrevious && ask.Previous != "": // Its signing key has been revoked.
+		ask.Previous = ""
+	case refused && problem.Code == api.CodeConflict && ask.Trigger != "": // Both need cluster version 2.
+		ask.Trigger = ""
+		ask.Previous = ""
+	default:
+		return verdict, err
+	}
+	return s.obtain(ctx, ask)
 }
 
 // remember takes a token that the gate has found true. It refuses an earlier one, which the subject may have kept.
-func (s *Session) remember(token string) error {
+func (s *Session) remember(ctx context.Context, token, previous string) error {
 	claims, _, err := signed.Peek[api.Claims](token)
 	if err != nil {
 		return err
 	}
-	if claims.Seq <= s.previousSeq {
+	if claims.Seq <= s.newestSeq || !follows(claims, previous) {
 		return fmt.Errorf("%w: the session has had it, or a later one", ErrStale)
 	}
-	s.previous, s.previousSeq = token, claims.Seq
+	s.newestSeq = claims.Seq
+	if err := s.config.Previous.Save(ctx, token); err != nil {
+		return fmt.Errorf("save the verdict as the previous one: %w", err)
+	}
 	return nil
 }
 
-func (s *Session) weigh(ctx context.Context, verdict *heldVerdict) (*Location, error) {
-	return s.config.Gate.Locate(ctx, verdict.token, verdict.want, s.config.NearKm, nil)
+// follows reports whether a verdict is later than a stored one. That may be of another cell, whose numbers say nothing
+// here, so a later date will do too.
+func follows(claims *api.Claims, stored string) bool {
+	earlier, _, err := signed.Peek[api.Claims](stored)
+	return err != nil || claims.Seq > earlier.Seq || claims.IssuedAt > earlier.IssuedAt
 }
 
-func (s *Session) ask(address string, trigger api.Trigger) api.Ask {
+func (s *Session) weigh(ctx context.Context, result *checkResult) (*Location, error) {
+	if result.err != nil {
+		return nil, result.err
+	}
+	return s.config.Gate.Locate(ctx, result.token, result.want, s.config.NearKm, nil)
+}
+
+func (s *Session) ask(address string, trigger api.Trigger, previous string) api.Ask {
 	want := &s.config.Wants[0]
 	ask := api.Ask{
 		Subject: want.Subject, SubjectKey: *want.SubjectKey, Context: want.Context, Policy: want.Policy, ZonesByDevice: want.ZonesByDevice,
-		ExpectAddress: api.Addresses{address}, NearKm: new(s.config.NearKm), Trigger: trigger, Previous: s.previous,
+		ExpectAddress: api.Addresses{address}, NearKm: new(s.config.NearKm), Trigger: trigger, Previous: previous,
 	}
 	if len(s.config.Wants) == 1 {
 		ask.Region = want.Region
@@ -242,9 +330,9 @@ func (s *Session) ask(address string, trigger api.Trigger) api.Ask {
 	return ask
 }
 
-// refreshWait is zero for a verdict that does not pass.
+// refreshWait is zero unless a verdict was found, and passes.
 func refreshWait(found *Location, want *Want) time.Duration {
-	if found.Result == Neither {
+	if found == nil || found.Result == Neither {
 		return 0
 	}
 	left := time.Until(found.Claims.FreshUntil())

@@ -30,6 +30,8 @@ type Want struct {
 	// ZonesByDevice takes the device's word that it is clear of the region's zones. It is off because a faked position then
 	// passes from inside a zone. Turn it on if you trust the device: timing seldom rules a zone out. See journal/exclusion-zones.md.
 	ZonesByDevice bool
+	// NearDespite lists the doubts that Gate.Near lets through, of DoubtImpossibleTravel, DoubtDeviceFlagged and DoubtDeviceStale.
+	NearDespite []Doubt
 	// Data is the commitment whose blocks must have been located too.
 	Data *string
 	// Policy is the least that the challenge must have asked for. Its Waive lists the waivers to accept.
@@ -51,6 +53,11 @@ func (w *Want) check() ([]netip.Prefix, error) {
 		return nil, errors.New("it has both SubjectKey and AnySubjectKey")
 	case w.MaxAge < 0:
 		return nil, errors.New("the greatest age is negative")
+	}
+	for _, doubt := range w.NearDespite {
+		if doubt != DoubtImpossibleTravel && doubt != DoubtDeviceFlagged && doubt != DoubtDeviceStale {
+			return nil, fmt.Errorf("NearDespite has %q, which is no doubt that Near looks for", doubt)
+		}
 	}
 	return prefixes, w.Policy.Check()
 }

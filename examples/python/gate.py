@@ -1,11 +1,14 @@
 """A gate for regioncheck's verdicts. It needs PyJWT 2.6 or later, with cryptography."""
 
 import ipaddress
+import json
 import math
 import re
+import threading
 import time
 import urllib.request
 from collections.abc import Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,6 +23,12 @@ MAX_DEVICE_AGE = 120
 MAX_NEAR_KM = 20_000
 EARTH_RADIUS_KM = 6371.0088
 WAIVERS = ("anchor", "survive_liar")
+STATED_DOUBTS = ("impossible_travel", "device_flagged", "device_stale")
+# The published keys are used for KEYS_LIFE seconds at most. They are fetched again in the background after RENEW_AFTER,
+# so the rest of their life covers an outage.
+KEYS_LIFE, RENEW_AFTER = 300, 60
+# A fetch's result stands for REFETCH_PAUSE, so that made-up key ids and outages cause few requests.
+REFETCH_PAUSE, FETCH_TIMEOUT = 1, 5
 
 Claims = dict[str, Any]
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
@@ -54,6 +63,8 @@ class Want:
     zones_hashes: list[str] | None = None
     # Takes the device's word that it is clear of the region's exclusion zones. A faked position then passes from inside one.
     zones_by_device: bool = False
+    # Those of STATED_DOUBTS that Gate.near lets through.
+    near_despite: Sequence[str] = ()
     data: str | None = None
     policy: Policy = Policy()
     max_age_ms: float = math.inf
@@ -76,6 +87,10 @@ class Refused(Exception):
         self.code = code
 
 
+class KeysUnavailable(Exception):
+    """The published keys could not be fetched. That says nothing about the token, so try again."""
+
+
 def require(holds: object, code: str, why: str) -> None:
     if not holds:
         raise Refused(code, why)
@@ -87,14 +102,78 @@ class NoRedirect(urllib.request.HTTPRedirectHandler):
 
 
 def refuse_redirects() -> None:
-    """Call it at the start. urllib, by which PyJWT fetches the keys, would follow a redirect even to plain HTTP."""
+    """Call it at the start. urllib would follow a redirect even to plain HTTP, and take the API key along."""
     urllib.request.install_opener(urllib.request.build_opener(NoRedirect))
 
 
-@dataclass(frozen=True)
+class KeyCache:
+    """A gate's copy of the published keys. It is safe for concurrent use.
+
+    It takes only the settings of PyJWT's client, since some versions of that have no timeout, and forget their keys in an outage.
+    """
+
+    def __init__(self, client: jwt.PyJWKClient) -> None:
+        self._client = client
+        self._lock = threading.Lock()
+        self._keys: dict[str, Any] = {}
+        self._fetched_at = -math.inf
+        # The latest fetch, which callers share until _next_fetch_at.
+        self._fetch: Future[dict[str, Any]] = Future()
+        self._next_fetch_at = -math.inf
+
+    def get(self, kid: str) -> Any:
+        """Returns None if no such key is published. It waits for a fetch only if it lacks the key."""
+        with self._lock:
+            age = time.monotonic() - self._fetched_at
+            if age < KEYS_LIFE and kid in self._keys:
+                if age >= RENEW_AFTER:
+                    self._renew()
+                return self._keys[kid]
+            fetch = self._renew()
+        try:
+            return fetch.result(FETCH_TIMEOUT).get(kid)
+        except Exception as error:
+            raise KeysUnavailable(f"could not fetch the published keys: {error!r}") from error
+
+    def _renew(self) -> Future[dict[str, Any]]:
+        """Needs the lock."""
+        now = time.monotonic()
+        if now >= self._next_fetch_at:
+            self._fetch = Future()
+            self._next_fetch_at = now + FETCH_TIMEOUT + REFETCH_PAUSE
+            threading.Thread(target=self._run, args=[self._fetch, now], daemon=True).start()
+        return self._fetch
+
+    def _run(self, fetch: Future[dict[str, Any]], began: float) -> None:
+        try:
+            keys, failure = self._download(), None
+        except Exception as error:
+            keys, failure = {}, error
+        with self._lock:
+            # After its time is up, a later fetch may have brought newer keys.
+            if fetch is self._fetch:
+                self._next_fetch_at = time.monotonic() + REFETCH_PAUSE
+                if failure is None:
+                    self._keys, self._fetched_at = keys, began
+        if failure is None:
+            fetch.set_result(keys)
+        else:
+            fetch.set_exception(failure)
+
+    def _download(self) -> dict[str, Any]:
+        request = urllib.request.Request(self._client.uri, headers=getattr(self._client, "headers", {}))
+        context = getattr(self._client, "ssl_context", None)
+        opener = urllib.request.build_opener(NoRedirect, urllib.request.HTTPSHandler(context=context))
+        with opener.open(request, timeout=FETCH_TIMEOUT) as answer:
+            return {key["kid"]: jwt.PyJWK(key).key for key in json.load(answer)["keys"] if key.get("crv") == "Ed25519"}
+
+
 class Gate:
-    keys: jwt.PyJWKClient
-    lab: bool = False
+    """Share one. Its methods raise Refused for a token that must not pass, and KeysUnavailable if they cannot tell."""
+
+    def __init__(self, keys: jwt.PyJWKClient, lab: bool = False) -> None:
+        self._keys = KeyCache(keys)
+        self.lab = lab
 
     def confirmed(self, token: str, want: Want) -> Claims:
         """Returns the claims of a fresh CONFIRMED for what is wanted. Other languages call it pass."""
@@ -105,12 +184,17 @@ class Gate:
         return claims
 
     def near(self, token: str, want: Want, km: float) -> Claims:
-        """Returns the claims of a fresh verdict that proves the key within km of the region, even if outside it."""
+        """Returns the claims of a fresh verdict that proves the key within km of the region, even if outside it.
+
+        Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device.
+        """
         check_distance(km)
         claims = self._read(token, want)
         require(at_address(claims, want), "mismatch", "its verifiers saw another address")
         require(bound_km(claims, want) <= km, "not_near", f"it does not prove the key within {km} km")
         require(clear_of_zones(claims, want), "not_clear", "it is not proven clear of the zones")
+        doubt = stated_doubt(claims, want.near_despite)
+        require(not doubt or claims["outcome"] == "CONFIRMED", "not_near", f"it has the doubt {doubt}")
         return claims
 
     def locate(self, token: str, want: Want, near_km: float, device: Device | None = None) -> tuple[str, str | None]:
@@ -153,13 +237,15 @@ class Gate:
     def _open(self, token: str) -> Claims:
         try:
             # The same keys sign other things than verdicts, under other types.
-            require(jwt.get_unverified_header(token).get("typ") == "JWT", "forged", "it is not a verdict")
+            header = jwt.get_unverified_header(token)
+            require(header.get("typ") == "JWT", "forged", "it is not a verdict")
             # PyJWT reads many spellings of one signature, and each would get past a list of spent tokens.
             signature = token.rpartition(".")[2]
             require(base64url_encode(base64url_decode(signature)).decode() == signature, "forged", "its signature is altered")
-            key = self.keys.get_signing_key_from_jwt(token).key
+            key = self._keys.get(header.get("kid", ""))
+            require(key, "forged", "its signing key is not published")
             return jwt.decode(token, key, algorithms=["EdDSA"], options={"verify_exp": False, "verify_iat": False})
-        except (jwt.InvalidTokenError, jwt.PyJWKClientError) as error:
+        except (jwt.InvalidTokenError, RecursionError) as error:
             raise Refused("forged", f"it could not be verified: {error}") from error
 
 
@@ -173,6 +259,7 @@ def check_want(want: Want) -> None:
     require((want.subject_key is None) == want.any_subject_key, "bad_want", "give either subject_key or any_subject_key")
     require(want.max_age_ms > 0, "bad_want", "max_age_ms must be above zero")
     require(policy.min_verifiers in (0, 4, 5, 6, 7, 8), "bad_want", "min_verifiers must be from 4 to 8")
+    require(set(want.near_despite) <= set(STATED_DOUBTS), "bad_want", f"near_despite takes only {STATED_DOUBTS}")
     for name in policy.waive:
         require(name in WAIVERS and not getattr(policy, name) and not policy.two_anchors, "bad_want", f"cannot waive {name}")
 
@@ -232,14 +319,21 @@ def clear_of_zones(claims: Claims, want: Want) -> bool:
     return bool(status == "proven_clear" or (status == "device_clear" and want.zones_by_device))
 
 
+def stated_doubt(claims: Claims, despite: Sequence[str] = ()) -> str | None:
+    """A doubt from the ask's previous verdict, or from its device's flags or date."""
+    asked = claims.get("device", {})
+    holds = {
+        "impossible_travel": claims.get("travel", {}).get("impossible"),
+        "device_flagged": asked.get("flags"),
+        "device_stale": abs(asked.get("age_seconds", 0)) > MAX_DEVICE_AGE,
+    }
+    return next((doubt for doubt in STATED_DOUBTS if holds[doubt] and doubt not in despite), None)
+
+
 def doubt_of(claims: Claims, device: Device | None) -> str | None:
     asked, within = claims.get("device", {}), claims.get("within")
-    if claims.get("travel", {}).get("impossible"):
-        return "impossible_travel"
-    if asked.get("flags"):
-        return "device_flagged"
-    if abs(asked.get("age_seconds", 0)) > MAX_DEVICE_AGE:
-        return "device_stale"
+    if doubt := stated_doubt(claims):
+        return doubt
     if not device and not asked:
         return "no_device"
     device = device or Device(position=asked["position"], accuracy_km=asked["accuracy_km"], km_inside=asked["km_inside"])

@@ -6,15 +6,17 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import jwt
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from jwt.algorithms import OKPAlgorithm
+from jwt.utils import base64url_encode
 
-from gate import Device, Gate, Policy, Refused, Want, refuse_redirects
+from gate import Device, Gate, KeysUnavailable, Policy, Refused, Want
 
 KEY = Ed25519PrivateKey.generate()
 TABLE = json.loads((Path(__file__).parents[2] / "api" / "gate-cases.json").read_text(encoding="utf-8"))
@@ -39,21 +41,41 @@ def answer(call: Callable[..., Any], *args: Any) -> str:
         result = call(*args)
     except Refused as refusal:
         return refusal.code
+    except KeysUnavailable:
+        return "no_keys"
     return " ".join(filter(None, result)) if isinstance(result, tuple) else "ok"
 
 
+class Service(ThreadingHTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), PublishedKeys)
+        self.state = "up"
+        self.fetches = 0
+        self.test_over = threading.Event()
+
+
 class PublishedKeys(BaseHTTPRequestHandler):
+    server: Service
+
     def do_GET(self) -> None:
-        jwk = json.loads(OKPAlgorithm.to_jwk(KEY.public_key())) | {"kid": "own", "use": "sig", "alg": "EdDSA"}
+        self.server.fetches += 1
+        state = self.server.state
+        if state == "silent":
+            self.server.test_over.wait()
+        if state in ("silent", "down"):
+            return
+        kid = "next" if state == "revoked" else "own"
+        jwk = json.loads(OKPAlgorithm.to_jwk(KEY.public_key())) | {"kid": kid, "use": "sig", "alg": "EdDSA"}
         self.send_response_only(200 if self.path == "/v1/keys" else 302)
         self.send_header("Location", "/v1/keys")
         self.end_headers()
-        self.wfile.write(json.dumps({"keys": [jwk]}).encode())
+        self.wfile.write(b"<html>" if state == "garbled" else json.dumps({"keys": [jwk]}).encode())
 
 
 class GateTest(unittest.TestCase):
     def setUp(self) -> None:
-        server = self.enterContext(HTTPServer(("127.0.0.1", 0), PublishedKeys))
+        server = self.service = self.enterContext(Service())
+        self.addCleanup(server.test_over.set)
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         self.addCleanup(server.shutdown)
         self.keys = jwt.PyJWKClient(f"http://127.0.0.1:{server.server_port}/v1/keys")
@@ -63,9 +85,26 @@ class GateTest(unittest.TestCase):
             Gate(self.keys).locate(token, Want(**fields(USUAL["want"])), 2500)
 
     def test_keys_are_not_fetched_through_a_redirect(self) -> None:
-        refuse_redirects()
         self.keys = jwt.PyJWKClient(self.keys.uri + "/moved")
-        self.assert_refused("302", sign())
+        with self.assertRaisesRegex(KeysUnavailable, "302"):
+            Gate(self.keys).confirmed(sign(), Want(**fields(USUAL["want"])))
+
+    def test_it_fetches_keys_as_the_table_says(self) -> None:
+        self.assertTrue(TABLE["keyCases"])
+        clock = self.enterContext(mock.patch("gate.time", wraps=time))
+        clock.monotonic.return_value = 0
+        for case in TABLE["keyCases"]:
+            self.setUp()
+            gate = Gate(self.keys)
+            for verb, word in map(str.split, case["steps"]):
+                if verb == "service":
+                    self.service.state = word
+                elif verb == "wait":
+                    clock.monotonic.return_value += int(word)
+                elif verb == "fetches":
+                    self.assertEqual(self.service.fetches, int(word), case)
+                else:
+                    self.assertEqual(answer(gate.confirmed, sign(kid=verb), Want(**fields(USUAL["want"]))), word, case)
 
     def test_it_gives_the_tables_answers(self) -> None:
         self.assertTrue(TABLE["cases"])
@@ -110,3 +149,4 @@ class GateTest(unittest.TestCase):
         self.assert_refused("its iss", sign(iss="other"))
         self.assert_refused("not a verdict", sign(typ="regioncheck-head+jwt"))
         self.assert_refused("segments", "")
+        self.assert_refused("could not be verified", base64url_encode(b"[" * 5000).decode() + "..")

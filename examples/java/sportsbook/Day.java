@@ -15,6 +15,7 @@ import regioncheck.Client;
 import regioncheck.Gate;
 import regioncheck.Location;
 import regioncheck.Point;
+import regioncheck.PreviousStore;
 import regioncheck.Session;
 import regioncheck.Trigger;
 import regioncheck.Want;
@@ -42,7 +43,8 @@ public final class Day {
         .map(state -> new Want("northline", "ann", state, "session-1").subjectKey(phone.subjectKey()).zonesByDevice())
         .toList();
     ScheduledExecutorService timers = Executors.newScheduledThreadPool(1);
-    try (Session session = new Session(Gate.forLab(inColorado::keys), states, NEAR_KM, checks, timers)) {
+    PreviousStore previous = PreviousStore.inMemory(); // A real backend keeps it with Ann's account, for all her sessions.
+    try (Session session = new Session(Gate.forLab(inColorado::keys), states, NEAR_KM, checks, timers, previous)) {
       phone.move(HOME, WIFI);
       Location signedIn = show("signs in", session.locate(phone.address()));
       Location bet = session.locate(phone.address());

@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 
-import { type Ask, type Client, freshUntil, type Gate, GateError, type Location, type Preparation } from "@regioncheck/sdk";
+import { type Ask, type Client, freshUntil, type Gate, GateError, type Location, type Preparation, ProblemError } from "@regioncheck/sdk";
 import type { Assignment } from "@regioncheck/sdk/browser";
 import { z } from "zod";
 
@@ -72,7 +72,9 @@ export class OtherDeviceError extends Error {
 export class Book {
   // These stand for tables in the sportsbook's database.
   readonly #keys = new Map<string, string>();
-  readonly #sessions = new Map<string, { ask: Ask; challenge: string; verdict?: string }>();
+  readonly #sessions = new Map<string, { ask: Ask; challenge: string; submitted: Set<string> }>();
+  /** Each player's newest verdict. It outlasts their sessions, so that opening another clears no doubt about travel. */
+  readonly #newest = new Map<string, { session: string; verdict: string }>();
 
   constructor(
     private readonly client: Client,
@@ -98,13 +100,19 @@ export class Book {
       // With these the service signs the decision, so the log shows why each bet was taken.
       device: device && { position: { lat: device.lat, lon: device.lon }, accuracy_km: device.accuracy_m / 1000 },
       near_km: this.rules.nearKm,
+      previous: this.#newest.get(player)?.verdict,
       prepared,
     };
-    const { token, ...assignment } = await this.client.challenge(ask);
+    const { token, ...assignment } = await this.client.challenge(ask).catch((error: unknown) => {
+      // The previous verdict's signing key has been revoked, or the cluster is still at version 1.
+      if (!(error instanceof ProblemError && ["bad_previous", "conflict"].includes(error.code))) throw error;
+      ask.previous = undefined;
+      return this.client.challenge(ask);
+    });
     // A player's first key is enrolled here. A real book enrols a device only after it has checked who holds it.
     if (!this.#keys.has(player)) this.#keys.set(player, subjectKey);
     if (this.#keys.get(player) !== subjectKey) throw new OtherDeviceError();
-    this.#sessions.set(session, { ask, challenge: token });
+    this.#sessions.set(session, { ask, challenge: token, submitted: new Set() });
     setTimeout(() => this.#sessions.delete(session), openForMs + longestSeconds * 1000).unref();
     return { session, assignment };
   }
@@ -113,8 +121,11 @@ export class Book {
   async prove({ session, reports }: Proof): Promise<Proved> {
     const open = this.#sessions.get(session);
     if (!open) throw new RecheckError("the session has ended");
-    const { token: verdict, retry_hint: hint } = await this.client.submit({ token: open.challenge, reports });
-    open.verdict = verdict;
+    const submitted = open.challenge;
+    const { token: verdict, retry_hint: hint } = await this.client.submit({ token: submitted, reports });
+    // A submission that is repeated gives its old verdict again, which must not replace a later one.
+    if (!open.submitted.has(submitted)) this.#newest.set(open.ask.subject, { session, verdict });
+    open.submitted.add(submitted);
     if (!hint) return {};
     // The answer to a challenge with a hint has no retry_hint, so there is never a third look. The prepared connections are used up.
     const { token, ...assignment } = await this.client.challenge({ ...open.ask, hint, prepared: [] });
@@ -123,12 +134,13 @@ export class Book {
   }
 
   async bet({ player, session }: Slip, address: string): Promise<Decision> {
-    const [{ ask, verdict } = {}, subjectKey] = [this.#sessions.get(session), this.#keys.get(player)];
-    if (!verdict || !subjectKey) throw new RecheckError("there is no session");
-    if (ask?.expect_address !== address) throw new RecheckError("the bet comes from another address than the last check");
+    const [ask, newest, subjectKey] = [this.#sessions.get(session)?.ask, this.#newest.get(player), this.#keys.get(player)];
+    if (!ask || !newest || !subjectKey) throw new RecheckError("there is no session");
+    if (newest.session !== session) throw new RecheckError("the player's last check is not this session's");
+    if (ask.expect_address !== address) throw new RecheckError("the bet comes from another address than the last check");
     const { regionHash, nearKm } = this.rules;
     const want = { tenant, region, regionHash, subject: player, subjectKey, address, context: session };
-    const found = await this.gate.locate(verdict, want, nearKm).catch((error: unknown) => {
+    const found = await this.gate.locate(newest.verdict, want, nearKm).catch((error: unknown) => {
       // The verdict is too old, or is of another key or border.
       throw error instanceof GateError && ["stale", "mismatch"].includes(error.code) ? new RecheckError(error.message) : error;
     });

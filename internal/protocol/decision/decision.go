@@ -103,15 +103,16 @@ func (l Limits) exclude(f *api.Finding, without api.Decision, doubt api.Doubt) (
 
 // StatedDoubt returns any doubt that comes from the ask's previous verdict, or from its device's flags or date.
 // It stands even if a gate is given another device.
-func StatedDoubt(f *api.Finding) api.Doubt {
+func StatedDoubt(f *api.Finding, except ...api.Doubt) api.Doubt {
+	counts := func(doubt api.Doubt) bool { return !slices.Contains(except, doubt) }
 	switch {
-	case f.Travel != nil && f.Travel.Impossible:
+	case f.Travel != nil && f.Travel.Impossible && counts(api.DoubtImpossibleTravel):
 		return api.DoubtImpossibleTravel
 	case f.Device == nil:
 		return ""
-	case len(f.Device.Flags) > 0:
+	case len(f.Device.Flags) > 0 && counts(api.DoubtDeviceFlagged):
 		return api.DoubtDeviceFlagged
-	case isStale(f.Device):
+	case isStale(f.Device) && counts(api.DoubtDeviceStale):
 		return api.DoubtDeviceStale
 	}
 	return ""

@@ -18,6 +18,7 @@ export async function within<T>(
   options: CallOptions | undefined,
   usualMs: number,
   work: (left: Cancellation, deadline: number) => Promise<T>,
+  complaint = "no coordinator answered",
 ): Promise<T> {
   const { signal, timeoutMs = usualMs } = options ?? {};
   if (!(typeof timeoutMs === "number" && timeoutMs > 0 && timeoutMs <= longestMs)) {
@@ -26,7 +27,7 @@ export async function within<T>(
   signal?.throwIfAborted();
   const left = new Cancellation();
   const abort = () => left.abort(signal?.reason);
-  const timer = setTimeout(() => left.abort(new DOMException(`no coordinator answered in ${timeoutMs} ms`, "TimeoutError")), timeoutMs);
+  const timer = setTimeout(() => left.abort(new DOMException(`${complaint} in ${timeoutMs} ms`, "TimeoutError")), timeoutMs);
   signal?.addEventListener("abort", abort);
   try {
     return await new Promise<T>((resolve, reject) => {

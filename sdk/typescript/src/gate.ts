@@ -1,10 +1,10 @@
 import { base64url, compactVerify, errors, type JSONWebKeySet } from "jose";
 
 import { holdAll } from "./addresses.js";
-import type { Claims } from "./api.js";
+import type { Claims, Doubt } from "./api.js";
 import type { CallOptions } from "./deadline.js";
 import { KeyCache, keysLifeMs, refetchPauseMs } from "./keys.js";
-import { boundKm, clearOfZones, type Device, isDevice, type Location, weigh } from "./locate.js";
+import { boundKm, clearOfZones, type Device, isDevice, type Location, statedDoubt, weigh } from "./locate.js";
 import { mismatchOf, mistakeIn, type Want } from "./want.js";
 
 /** The lowest signal speed, in km per ms, that bounds real fibre. */
@@ -36,15 +36,18 @@ export class NotConfirmedError extends GateError {
   }
 }
 
-/** A true, fresh verdict for what was wanted, which proves no holder of the key within `km`. */
+/** A true, fresh verdict for what was wanted, which proves no holder of the key within `km`, or has a `doubt`. */
 export class NotNearError extends GateError {
   override name = "NotNearError";
 
   constructor(
     readonly claims: Claims,
     readonly km: number,
+    /** Set if the key is near enough, but the ask's device or previous verdict speaks against the subject. */
+    readonly doubt?: Doubt,
   ) {
-    super("not_near", `the verdict (${claims.reason}) does not prove the key within ${km} km of the region`);
+    const tooFar = `the verdict (${claims.reason}) does not prove the key within ${km} km of the region`;
+    super("not_near", doubt ? `the verdict is not CONFIRMED, and has the doubt ${doubt}` : tooFar);
   }
 }
 
@@ -111,12 +114,16 @@ export class Gate {
    * Resolves to the claims of a fresh verdict for what is wanted if it proves, with the protections of CONFIRMED, that
    * a holder of the key was within `km` of the region. That is not CONFIRMED: every neighbouring place is near too,
    * even one that the verdict shows to be outside. Use it only to back or contradict another check of location.
+   *
+   * Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device. See `Want.nearDespite`.
    */
   async near(token: string, want: Want, km: number, options?: CallOptions): Promise<Claims> {
     checkDistance(km);
     const claims = await this.#readAtAddress(token, want, options);
     if (boundKm(claims, want.policy?.min_verifiers) > km) throw new NotNearError(claims, km);
     if (!clearOfZones(claims, want)) throw new NotClearError(claims);
+    const doubt = statedDoubt(claims, want.nearDespite);
+    if (doubt && claims.outcome !== "CONFIRMED") throw new NotNearError(claims, km, doubt);
     return claims;
   }
 

@@ -1,5 +1,5 @@
 import type { Claims, Decision, Doubt, Point } from "./api.js";
-import type { Want } from "./want.js";
+import { type StatedDoubt, statedDoubts, type Want } from "./want.js";
 
 /** What the subject's own location check says. All of it comes from that check, and none from the verdict. */
 export interface Device {
@@ -63,10 +63,13 @@ export function weigh(claims: Claims, want: Want, wantedAddress: boolean, nearKm
 }
 
 /** A doubt from the ask's previous verdict, or its device's flags or date. It stands even if the gate is given another device. */
-function statedDoubt({ travel, device }: Claims): Doubt | undefined {
-  if (travel?.impossible) return "impossible_travel";
-  if (device?.flags?.length) return "device_flagged";
-  return Math.abs(device?.age_seconds ?? 0) > maxDeviceAgeSeconds ? "device_stale" : undefined;
+export function statedDoubt({ travel, device }: Claims, except: StatedDoubt[] = []): Doubt | undefined {
+  const holds = {
+    impossible_travel: travel?.impossible,
+    device_flagged: Boolean(device?.flags?.length),
+    device_stale: Math.abs(device?.age_seconds ?? 0) > maxDeviceAgeSeconds,
+  };
+  return statedDoubts.find((doubt) => holds[doubt] && !except.includes(doubt));
 }
 
 function doubtOf({ outcome, within }: Claims, device?: Device): Doubt | undefined {

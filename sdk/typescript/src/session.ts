@@ -1,8 +1,9 @@
 import { decodeJwt } from "jose";
 
 import type { Ask, Claims, Trigger, Verdict } from "./api.js";
+import type { Cancellation } from "./cancellation.js";
 import { challengeLifeMs, ProblemError } from "./client.js";
-import { within } from "./deadline.js";
+import { type CallOptions, within } from "./deadline.js";
 import { freshUntil, type Gate, GateError } from "./gate.js";
 import type { Location } from "./locate.js";
 import type { Want } from "./want.js";
@@ -14,6 +15,8 @@ import type { Want } from "./want.js";
 const [earliestShare, latestShare] = [0.6, 0.9];
 /** Bounds how often a session checks by itself, however near the border its subject is. */
 const leastPauseMs = 1000;
+/** Bounds a check, and a call's wait for its turn. */
+const stepLimitMs = challengeLifeMs;
 
 type KeyedWant = Want & { subjectKey: string };
 
@@ -27,29 +30,52 @@ export interface SessionConfig {
   nearKm: number;
   /** Adds the device's present position to the ask and makes one check. The signal aborts when the session gives it up. */
   check: (ask: Ask, signal: AbortSignal) => Promise<Verdict>;
+  /**
+   * Where all of the subject's sessions keep their newest verdict. Without it travel is followed only within this
+   * session, and signing out clears a doubt.
+   */
+  previous?: PreviousStore;
 }
 
-interface Held {
+/** Keeps one token for one subject, such as in a column of the tenant's table of accounts. A failure of either method fails the check. */
+export interface PreviousStore {
+  /** Gives the token that was last saved, if there is one. */
+  load(): Promise<string | null | undefined> | string | null | undefined;
+  /** A promise that it returns is waited for. */
+  save(token: string): unknown;
+}
+
+/** What a check ended with. `news` is the session's count when it began. */
+type Result = { address: string; news: number } & (Obtained | { error: unknown });
+
+interface Obtained {
   token: string;
-  want: Want & { address: string };
+  want: Want;
+  found: Location;
 }
 
 /**
  * Keeps one subject's newest verdict fresh, so that a wager waits for no check. Close it when the subject leaves.
  *
- * It holds at most one verdict, with the address that was checked. While that verdict passes, a timer replaces it before
+ * It holds the result of its last check, with the address that was checked. While that is a pass, a timer replaces it before
  * it expires. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is a
  * retry-later to the timer's check, which says nothing about the subject. With no pass there is no timer, and the next
  * call checks. Each ask carries the newest verdict, passed or not, so that the service can find impossible travel.
+ *
+ * One check runs at a time, and the calls that waited for it share its result. A call waits at most 30 s for its turn, and
+ * a check has 30 s more. Its `options` can end it sooner. The sessions of all languages are held to api/session-cases.json.
  */
 export class Session {
   readonly #config;
   readonly #first;
-  /** Settles when the last check that was queued has ended. */
+  readonly #previous;
+  /** Settles when every call that was queued has ended. */
   #turn: Promise<unknown> = Promise.resolve();
-  #previous?: string;
-  #previousSeq = 0;
-  #held?: Held;
+  /** Zero until the first verdict. */
+  #newestSeq = 0;
+  #last?: Result;
+  /** Counts the calls of `recheck`. A check that began before the latest serves no wager but the one that began it. */
+  #news = 0;
   #timer?: NodeJS.Timeout;
   #closed = false;
 
@@ -58,33 +84,39 @@ export class Session {
     if (!first?.subjectKey) throw new GateError("bad_want", "a session needs a want with a subjectKey");
     this.#config = config;
     this.#first = first;
+    this.#previous = config.previous ?? ownStore();
   }
 
   /** `Gate.locate` for a request from that address. It checks first unless the session holds a fresh pass for the address. */
-  async locate(address: string): Promise<Location> {
-    const seen = this.#held;
-    let trigger: Trigger = "action";
-    if (seen && seen.want.address !== address) {
-      trigger = "address_change";
-    } else if (seen) {
-      const found = await this.#weigh(seen).catch(() => undefined);
-      if (found && found.result !== "neither") return found;
-      if (found) trigger = "retry";
-    }
-    return this.#inTurn(() => {
-      if (this.#held !== seen && this.#held?.want.address === address) return this.#weigh(this.#held);
-      this.#hold();
-      return this.#check(address, this.#previous ? trigger : "sign_in");
-    });
+  async locate(address: string, options?: CallOptions): Promise<Location> {
+    const seen = this.#current();
+    return within(options, 2 * stepLimitMs, async (left) => {
+      let trigger: Trigger = "action";
+      if (seen && seen.address !== address) {
+        trigger = "address_change";
+      } else if (seen) {
+        const found = await this.#weigh(seen).catch(() => undefined);
+        if (found && found.result !== "neither") return found;
+        if (found) trigger = "retry";
+      }
+      return this.#inTurn(left, () => {
+        const newer = this.#current();
+        if (newer !== seen && newer?.address === address) return this.#weigh(newer);
+        return this.#checkForCaller(left, address, this.#newestSeq ? trigger : "sign_in");
+      });
+    }, "the session had no answer");
   }
 
-  /** Drops any pass and checks now. It is for news that only the tenant has, such as that the device has moved. */
-  recheck(address: string, trigger: Trigger): Promise<Location> {
-    this.#hold();
-    return this.#inTurn(() => {
-      this.#hold(); // A check that was under way began before the news.
-      return this.#check(address, trigger);
-    });
+  /**
+   * Drops any pass, and answers by a check that begins after this call. It is for news that only the tenant has, such as
+   * that the device has moved.
+   */
+  recheck(address: string, trigger: Trigger, options?: CallOptions): Promise<Location> {
+    const news = ++this.#news;
+    return within(options, 2 * stepLimitMs, (left) => this.#inTurn(left, () => {
+      if (this.#last?.address === address && this.#last.news >= news) return this.#weigh(this.#last);
+      return this.#checkForCaller(left, address, trigger);
+    }), "the session had no answer");
   }
 
   /** Drops any pass, and stops the timer. */
@@ -93,70 +125,104 @@ export class Session {
     this.#hold();
   }
 
-  /** Replaces the held verdict. It is refreshed after the wait, if there is one. */
-  #hold(verdict?: Held, waitMs?: number): void {
+  /** The last result, unless there has been news since its check began. */
+  #current(): Result | undefined {
+    return this.#last?.news === this.#news ? this.#last : undefined;
+  }
+
+  /** Replaces the last result. It is refreshed after the wait, if there is one. */
+  #hold(result?: Result, waitMs = result && refreshWaitMs(result)): void {
     clearTimeout(this.#timer);
-    this.#held = this.#closed ? undefined : verdict;
-    if (this.#closed || !verdict || waitMs === undefined) return;
+    this.#last = this.#closed ? undefined : result;
+    if (this.#closed || !result || waitMs === undefined) return;
     // The timer has no caller to tell of a failure. The next call checks again, and gets its own answer.
-    this.#timer = setTimeout(() => void this.#inTurn(() => this.#refresh(verdict)).catch(() => undefined), waitMs);
+    this.#timer = setTimeout(() => void this.#inTurn(undefined, () => this.#refresh(result)).catch(() => undefined), waitMs);
     this.#timer.unref();
   }
 
-  #inTurn<T>(work: () => Promise<T>): Promise<T> {
-    const result = this.#turn.then(() => {
+  #inTurn<T>(left: Cancellation | undefined, work: () => Promise<T>): Promise<T> {
+    const earlier = this.#turn;
+    const result = within({ signal: left?.toSignal() }, stepLimitMs, () => earlier, "the session's earlier checks did not end").then(() => {
       if (this.#closed) throw new Error("the session is closed");
       return work();
     });
-    this.#turn = result.catch(() => undefined);
+    // A call that gives up its place must not let the next one overtake the check that is running.
+    this.#turn = result.catch(() => undefined).then(() => earlier);
     return result;
   }
 
-  async #refresh(pass: Held): Promise<void> {
+  /** Needs the turn. */
+  async #checkForCaller(left: Cancellation, address: string, trigger: Trigger): Promise<Location> {
+    this.#hold();
+    const result = await this.#check(address, trigger, left.toSignal());
+    // That one caller has left is no failure for those that wait.
+    if ("found" in result || !left.aborted) this.#hold(result);
+    if ("error" in result) throw result.error;
+    return result.found;
+  }
+
+  async #refresh(pass: Result): Promise<void> {
+    if (this.#current() !== pass) return;
+    const result = await this.#check(pass.address, "timer");
+    const retryAfterMs = "error" in result && result.error instanceof ProblemError ? result.error.retryAfterMs : undefined;
+    const stands = retryAfterMs !== undefined && (await this.#weigh(pass).catch(() => undefined));
+    if (stands) this.#hold(pass, Math.max(retryAfterMs, leastPauseMs) * (1 + Math.random()));
+    else this.#hold(result);
+  }
+
+  /** Needs the turn. It holds nothing, so a check that goes on after its time is up brings no pass. */
+  async #check(address: string, trigger: Trigger, signal?: AbortSignal): Promise<Result> {
+    const news = this.#news;
+    const ended = await within({ signal }, stepLimitMs, async (left): Promise<Obtained> => {
+      const previous = (await this.#previous.load()) ?? undefined;
+      const { token, region } = await this.#obtain(this.#ask(address, trigger, previous), left.toSignal());
+      left.throwIfAborted();
+      const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address };
+      const found = await this.#weigh({ token, want }).catch(async (error: unknown) => {
+        // At the border a true verdict has no life at all.
+        if (error instanceof GateError && error.code === "stale") await this.#remember(token, previous);
+        throw error;
+      });
+      await this.#remember(token, previous);
+      return { token, want, found };
+    }, "the check did not end").catch((error: unknown) => ({ error }));
+    return { address, news, ...ended };
+  }
+
+  /** Makes the check, and repeats it without what the service cannot take. */
+  async #obtain(ask: Ask, signal: AbortSignal): Promise<Verdict> {
+    signal.throwIfAborted();
     try {
-      if (this.#held === pass) await this.#check(pass.want.address, "timer");
+      return await this.#config.check({ ...ask }, signal);
     } catch (error) {
-      const retryAfterMs = error instanceof ProblemError ? error.retryAfterMs : undefined;
-      const stands = retryAfterMs !== undefined && (await this.#weigh(pass).catch(() => undefined));
-      if (stands && this.#held === pass) this.#hold(pass, Math.max(retryAfterMs, leastPauseMs) * (1 + Math.random()));
-      else this.#hold();
+      const code = error instanceof ProblemError && error.code;
+      // Its signing key has been revoked.
+      if (code === "bad_previous" && ask.previous) return this.#obtain({ ...ask, previous: undefined }, signal);
+      // Both need cluster version 2.
+      if (code === "conflict" && ask.trigger) return this.#obtain({ ...ask, trigger: undefined, previous: undefined }, signal);
+      throw error;
     }
   }
 
-  /** Needs the turn. After an error it leaves the held verdict as it was. */
-  async #check(address: string, trigger: Trigger): Promise<Location> {
-    const { token, region } = await this.#ask(address, trigger).catch((error: unknown) => {
-      if (!(error instanceof ProblemError && error.code === "bad_previous")) throw error;
-      this.#previous = undefined; // Its signing key has been revoked.
-      return this.#ask(address, trigger);
-    });
-    const want = this.#config.wants.find((one) => one.region === region) ?? this.#first;
-    const next = { token, want: { ...want, address } };
-    const found = await this.#weigh(next).catch((error: unknown) => {
-      if (error instanceof GateError && error.code === "stale") this.#remember(token); // At the border a true verdict has no life at all.
-      throw error;
-    });
-    this.#remember(token);
-    this.#hold(next, found.result === "neither" ? undefined : refreshWaitMs(found.claims, want));
-    return found;
-  }
-
   /** Takes a token that the gate has found true. It refuses an earlier one, which the subject may have kept. */
-  #remember(token: string): void {
-    const { seq } = decodeJwt<Claims>(token);
-    if (!(seq > this.#previousSeq)) throw new GateError("stale", "the verdict is not fresh: the session has had it, or a later one");
-    this.#previous = token;
-    this.#previousSeq = seq;
+  async #remember(token: string, previous?: string): Promise<void> {
+    const claims = decodeJwt<Claims>(token);
+    if (!(claims.seq > this.#newestSeq && follows(claims, previous))) {
+      throw new GateError("stale", "the verdict is not fresh: the session has had it, or a later one");
+    }
+    this.#newestSeq = claims.seq;
+    await this.#previous.save(token);
   }
 
-  #weigh({ token, want }: Held): Promise<Location> {
-    return this.#config.gate.locate(token, want, this.#config.nearKm);
+  async #weigh(result: Omit<Obtained, "found"> | { error: unknown }): Promise<Location> {
+    if ("error" in result) throw result.error;
+    return this.#config.gate.locate(result.token, result.want, this.#config.nearKm);
   }
 
-  #ask(address: string, trigger: Trigger): Promise<Verdict> {
-    const { wants, nearKm, check } = this.#config;
+  #ask(address: string, trigger: Trigger, previous?: string): Ask {
+    const { wants, nearKm } = this.#config;
     const { region, subject, subjectKey, context, policy, zonesByDevice } = this.#first;
-    const ask: Ask = {
+    return {
       ...(wants.length === 1 ? { region } : { regions: wants.map((want) => want.region) }),
       subject,
       subject_key: subjectKey,
@@ -166,13 +232,31 @@ export class Session {
       expect_address: address,
       near_km: nearKm,
       trigger,
-      previous: this.#previous,
+      previous,
     };
-    return within(undefined, challengeLifeMs, (left) => check(ask, left.toSignal()));
   }
 }
 
-function refreshWaitMs(claims: Claims, { maxAgeMs = Infinity }: Want): number {
+/** The store of a session that was given none. */
+function ownStore(): PreviousStore {
+  let saved: string | undefined;
+  return { load: () => saved, save: (token) => (saved = token) };
+}
+
+/** Whether a verdict is later than a stored one. That may be of another cell, whose numbers say nothing here, so a later date will do too. */
+function follows(claims: Claims, stored = ""): boolean {
+  try {
+    const earlier = decodeJwt<Claims>(stored);
+    return !(claims.seq <= earlier.seq && claims.iat <= earlier.iat);
+  } catch {
+    return true;
+  }
+}
+
+/** Undefined unless the result is a pass. */
+function refreshWaitMs(result: Result): number | undefined {
+  if ("error" in result || result.found.result === "neither") return undefined;
+  const { found: { claims }, want: { maxAgeMs = Infinity } } = result;
   const leftMs = Math.min(freshUntil(claims), claims.iat * 1000 + maxAgeMs) - Date.now();
   return Math.max(leftMs * (earliestShare + (latestShare - earliestShare) * Math.random()), leastPauseMs);
 }

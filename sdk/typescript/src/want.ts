@@ -36,6 +36,8 @@ interface Wanted {
    * inside a zone. Turn it on if you trust the device: timing seldom rules a zone out. See journal/exclusion-zones.md.
    */
   zonesByDevice?: boolean;
+  /** The doubts that `Gate.near` lets through. */
+  nearDespite?: StatedDoubt[];
   /** The commitment whose blocks must have been located too. */
   data?: string;
   /** The least that the challenge must have asked for. Its `waive` lists the waivers to accept. */
@@ -43,6 +45,10 @@ interface Wanted {
   /** Shortens how long after the challenge's issue the verdict is fresh. */
   maxAgeMs?: number;
 }
+
+/** The doubts that come from what an ask states, in the order in which they are looked for. */
+export const statedDoubts = ["impossible_travel", "device_flagged", "device_stale"] as const;
+export type StatedDoubt = (typeof statedDoubts)[number];
 
 const issuer = "regioncheck";
 const noData = "none";
@@ -66,6 +72,7 @@ const wantMembers: Record<keyof Want, Test> = {
   regionHash: text,
   zonesHashes: (value) => Array.isArray(value) && value.every(text),
   zonesByDevice: flag,
+  nearDespite: (value) => Array.isArray(value) && value.every((name) => statedDoubts.some((doubt) => doubt === name)),
   data: text,
   policy: record,
   maxAgeMs: (value) => Number.isFinite(value) && Number(value) > 0,

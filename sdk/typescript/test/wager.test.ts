@@ -132,6 +132,23 @@ test("a bettor who gives no location gets a second look, whose verdict decides",
   assert.deepEqual(shown, ["verdict on challenge 2"]);
 });
 
+test("a new session carries the last verdict, and ends the earlier session", async () => {
+  const asks: { previous?: string }[] = [];
+  const client = {
+    challenge: (ask: object) => Promise.resolve({ token: `challenge ${asks.push(ask)}` }),
+    submit: ({ token }: { token: string }) => Promise.resolve({ token: `verdict on ${token}` }),
+  };
+  const book = new Book(client, {}, {});
+  const open = () => book.open({ player: "ann", subjectKey: "key" }, "192.0.2.1");
+  const first = await open();
+  await book.prove(first);
+  await book.prove(await open());
+  await book.prove(first);
+  await open();
+  assert.deepEqual(asks.map(({ previous }) => previous), [undefined, "verdict on challenge 1", "verdict on challenge 2"]);
+  await assert.rejects(book.bet({ player: "ann", session: first.session }, "192.0.2.1"), /last check is not this session's/);
+});
+
 test("bad requests are refused with the cause", async () => {
   for (const [path, body, status, cause] of [
     ["open", "{", 400, /not JSON/],

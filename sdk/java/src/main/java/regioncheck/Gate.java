@@ -54,12 +54,18 @@ public final class Gate {
     return clearOfZones(claims, want);
   }
 
-  /** Returns the claims of a fresh verdict that proves a holder of the key within km of the region. Every neighbouring place is near too. */
+  /**
+   * Returns the claims of a fresh verdict that proves a holder of the key within km of the region. Every neighbouring place is near too.
+   * Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device. See {@link Want#nearDespite}.
+   */
   public Claims near(String token, Want want, double km) throws GateException, IOException, InterruptedException {
     requireDistance(km);
     Claims claims = readAtAddress(token, want);
     GateException.require(want.boundKm(claims) <= km, Code.NOT_NEAR, "the verdict does not prove the key within " + km + " km of the region");
-    return clearOfZones(claims, want);
+    clearOfZones(claims, want);
+    String doubt = want.doubtAgainstNear(claims);
+    GateException.require(doubt == null, Code.NOT_NEAR, "the verdict is not CONFIRMED, and has the doubt " + doubt);
+    return claims;
   }
 
   /** Weighs a true, fresh verdict with its ask's device. NEAR needs a bound of at most nearKm. */
@@ -79,7 +85,7 @@ public final class Gate {
     return Duration.between(clock.instant(), want.freshUntil(claims));
   }
 
-  /** Reads a token whose signature has been checked. */
+  /** Reads a token, and does not check its signature. */
   static Claims claimsOf(String token) {
     return decode(token.split("\\.")[1], Claims.class);
   }
@@ -103,7 +109,7 @@ public final class Gate {
   }
 
   private boolean signed(String token) throws IOException, InterruptedException {
-    Matcher parts = TOKEN.matcher(token);
+    Matcher parts = TOKEN.matcher(token == null ? "" : token);
     if (!parts.matches()) {
       return false;
     }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * A gate's copy of the published keys. It is used for five minutes at most, and renewed in the background after one.
@@ -22,6 +24,7 @@ final class KeyCache {
   private static final long LIFE_MS = 300_000;
   private static final long RENEW_AFTER_MS = 60_000;
   private static final long PAUSE_MS = 1000;
+  private static final long LONGEST_WAIT_MS = 5000;
   /** What X.509 puts before an Ed25519 key, in base64url. */
   private static final String X509_PREFIX = "MCowBQYDK2VwAyEA";
 
@@ -53,7 +56,9 @@ final class KeyCache {
       return held.keys().get(id);
     }
     try {
-      return renew().get().keys().get(id);
+      return renew().get(LONGEST_WAIT_MS, TimeUnit.MILLISECONDS).keys().get(id);
+    } catch (TimeoutException e) {
+      throw new IOException("fetch the published keys: no answer in " + LONGEST_WAIT_MS + " ms", e);
     } catch (ExecutionException e) {
       throw new IOException("fetch the published keys: " + e.getCause(), e.getCause());
     }

@@ -1,21 +1,29 @@
 package regioncheck;
 
+import com.google.gson.JsonParseException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import regioncheck.GateException.Code;
 
 /**
  * Keeps one subject's newest verdict fresh, so that a wager waits for no check. Close it when the subject leaves.
  *
- * <p>It holds at most one verdict, with the address that was checked. While that verdict passes, a timer replaces it before
+ * <p>It holds the result of its last check, with the address that was checked. While that is a pass, a timer replaces it before
  * it expires. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is a
  * retry-later to the timer's check, which says nothing about the subject. With no pass there is no timer, and the next
  * call checks. Each ask carries the newest verdict, passed or not, so that the service can find impossible travel.
+ *
+ * <p>One check runs at a time, and the calls that waited for it share its result. A call waits at most 30 s for its turn, and
+ * a check has 30 s more. After either it throws HttpTimeoutException. The sessions of all languages are held to api/session-cases.json.
  */
 public final class Session implements AutoCloseable {
   /** The timer fires between these shares of what is left of a verdict's life, so sessions that began together drift apart. */
@@ -23,38 +31,68 @@ public final class Session implements AutoCloseable {
   private static final double LATEST_SHARE = 0.9;
   /** Bounds how often a session checks by itself, however near the border its subject is. */
   private static final long LEAST_PAUSE_MS = 1000;
+  /** Bounds a check, and a call's wait for its turn. It is a challenge's life. */
+  static final Duration STEP_LIMIT = Duration.ofSeconds(30);
 
-  /** Adds the device's present position to the ask, and makes one check. It must end within a challenge's life of 30 s. */
+  /** Adds the device's present position to the ask, and makes one check. It has a thread of its own, which is interrupted after 30 s. */
   @FunctionalInterface
   public interface Check {
     Verdict run(Ask ask) throws IOException, InterruptedException;
   }
 
-  private record Held(String token, Want want, String address) {}
+  private interface Work {
+    Location run() throws GateException, IOException, InterruptedException;
+  }
+
+  private record Obtained(String token, Want want, Location found) {}
+
+  /** What a check ended with: a verdict, or else a failure. Its news is the session's count when it began. */
+  private record Result(String address, long news, Obtained verdict, Exception failure) {
+    Obtained orThrow() throws GateException, IOException {
+      if (failure != null) {
+        throw TimeLimit.rethrow(failure);
+      }
+      return verdict;
+    }
+  }
 
   private final Gate gate;
   private final List<Want> wants;
   private final double nearKm;
   private final Check check;
   private final ScheduledExecutorService timers;
+  private final PreviousStore store;
+  private final TimeLimit stepLimit;
 
-  /** One check runs at a time. Its turn guards previous and previousSeq. */
-  private final ReentrantLock turn = new ReentrantLock(true);
-  private String previous;
-  private long previousSeq;
+  /** Completes when every call that was queued has ended. */
+  private final AtomicReference<CompletableFuture<Void>> turn = new AtomicReference<>(CompletableFuture.completedFuture(null));
+  /** Zero until the first verdict. */
+  private final AtomicLong newestSeq = new AtomicLong();
+  /** Counts the calls of recheck. A check that began before the latest serves no wager but the one that began it. */
+  private final AtomicLong news = new AtomicLong();
 
   // These change only in hold and close, under the session's monitor.
-  private volatile Held held;
+  private volatile Result last;
   private volatile boolean closed;
   private Future<?> timer;
+
+  /** Makes a session that follows travel only until it is closed, so that signing out clears a doubt. Prefer to give it a store. */
+  public Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers) {
+    this(gate, wants, nearKm, check, timers, PreviousStore.inMemory());
+  }
 
   /**
    * Makes a session, which checks at its first call.
    *
    * @param wants one for each region that the subject may be in. They differ only in region, regionHash and zonesHashes.
-   * @param timers runs the timers' checks. Share it among sessions, with a thread for each check that may be under way.
+   * @param timers waits for the timers' checks. Share it among sessions, with a thread for each check that may be under way.
+   * @param previous where all of the subject's sessions keep their newest verdict.
    */
-  public Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers) {
+  public Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers, PreviousStore previous) {
+    this(gate, wants, nearKm, check, timers, previous, new TimeLimit(STEP_LIMIT));
+  }
+
+  Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers, PreviousStore previous, TimeLimit stepLimit) {
     if (wants.isEmpty() || !wants.stream().allMatch(Want::hasSubjectKey)) {
       throw new IllegalArgumentException("a session needs wants with a subjectKey");
     }
@@ -63,145 +101,216 @@ public final class Session implements AutoCloseable {
     this.nearKm = nearKm;
     this.check = check;
     this.timers = timers;
+    this.store = Objects.requireNonNull(previous);
+    this.stepLimit = stepLimit;
   }
 
   /** Is {@link Gate#locate} for a request from that address. It checks first unless it holds a fresh pass for the address. */
   public Location locate(String address) throws GateException, IOException, InterruptedException {
-    Held seen = held;
-    Trigger trigger = Trigger.ACTION;
-    if (seen != null && !seen.address().equals(address)) {
-      trigger = Trigger.ADDRESS_CHANGE;
-    } else if (seen != null) {
-      Location found = weighIfFresh(seen);
-      if (found != null && found.result() != Decision.NEITHER) {
-        return found;
-      }
-      trigger = found == null ? Trigger.ACTION : Trigger.RETRY;
+    Result seen = current();
+    if (seen == null) {
+      return locateInTurn(address, Trigger.ACTION, null);
     }
-    turn.lockInterruptibly();
-    try {
-      Held newer = held;
+    if (!seen.address().equals(address)) {
+      return locateInTurn(address, Trigger.ADDRESS_CHANGE, seen);
+    }
+    Location found = weighIfFresh(seen);
+    if (found != null && found.result() != Decision.NEITHER) {
+      return found;
+    }
+    return locateInTurn(address, found == null ? Trigger.ACTION : Trigger.RETRY, seen);
+  }
+
+  private Location locateInTurn(String address, Trigger trigger, Result seen) throws GateException, IOException, InterruptedException {
+    Objects.requireNonNull(address);
+    return inTurn(() -> {
+      Result newer = current();
       if (newer != null && newer != seen && newer.address().equals(address)) {
         return weigh(newer);
       }
-      drop();
-      return checkNow(address, previous == null ? Trigger.SIGN_IN : trigger);
-    } finally {
-      turn.unlock();
-    }
+      return checkForCaller(address, newestSeq.get() == 0 ? Trigger.SIGN_IN : trigger);
+    });
   }
 
-  /** Drops any pass and checks now. It is for news that only the tenant has, such as that the device has moved. */
+  /**
+   * Drops any pass, and answers by a check that begins after this call. It is for news that only the tenant has, such as
+   * that the device has moved.
+   */
   public Location recheck(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
-    drop();
-    turn.lock();
-    try {
-      drop(); // A check that was under way began before the news.
-      return checkNow(address, trigger);
-    } finally {
-      turn.unlock();
-    }
+    long ownNews = news.incrementAndGet();
+    Objects.requireNonNull(address);
+    Objects.requireNonNull(trigger);
+    return inTurn(() -> {
+      Result newer = last;
+      if (newer != null && newer.news() >= ownNews && newer.address().equals(address)) {
+        return weigh(newer);
+      }
+      return checkForCaller(address, trigger);
+    });
   }
 
   /** Drops any pass, and stops the timer. */
   @Override
   public synchronized void close() {
     closed = true;
-    drop();
-  }
-
-  private void drop() {
     hold(null, 0);
   }
 
-  /** Replaces the held verdict. It is refreshed after the wait, unless that is zero. */
-  private synchronized void hold(Held verdict, double waitMs) {
+  /** Returns the last result, or null if there has been news since its check began. */
+  private Result current() {
+    Result result = last;
+    return result != null && result.news() == news.get() ? result : null;
+  }
+
+  /** Replaces the last result. It is refreshed after the wait, unless that is zero. */
+  private synchronized void hold(Result result, double waitMs) {
     if (timer != null) {
       timer.cancel(false);
     }
-    held = closed ? null : verdict;
-    timer = held == null || waitMs == 0 ? null : timers.schedule(() -> refresh(verdict), (long) waitMs, TimeUnit.MILLISECONDS);
+    last = closed ? null : result;
+    timer = last == null || waitMs == 0 ? null : timers.schedule(() -> refresh(result), (long) waitMs, TimeUnit.MILLISECONDS);
+  }
+
+  private Location inTurn(Work work) throws GateException, IOException, InterruptedException {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    CompletableFuture<Void> earlier = turn.getAndSet(ended);
+    try {
+      stepLimit.await("the session's earlier checks", earlier);
+      if (closed) {
+        throw new IllegalStateException("the session is closed");
+      }
+      return work.run();
+    } finally {
+      // A call that gives up its place must not let the next one overtake the check that is running.
+      // Each passes the turn on from a new stack, since thousands may have given up.
+      earlier.thenRunAsync(() -> ended.complete(null), TimeLimit.THREADS);
+    }
+  }
+
+  /** Needs the turn. */
+  private Location checkForCaller(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
+    hold(null, 0);
+    Result result = checkNow(address, trigger);
+    hold(result, refreshWaitMs(result.verdict()));
+    return result.orThrow().found();
   }
 
   /** The timer has no caller to tell of a failure. The next call checks again, and gets its own answer. */
-  private void refresh(Held pass) {
-    turn.lock();
+  private void refresh(Result pass) {
     try {
-      if (held == pass) {
-        checkOrPostpone(pass);
-      }
+      inTurn(() -> {
+        if (current() == pass) {
+          checkOrPostpone(pass);
+        }
+        return null;
+      });
     } catch (GateException | IOException | RuntimeException e) {
-      drop();
+      drop(pass);
     } catch (InterruptedException e) {
-      drop();
+      drop(pass);
       Thread.currentThread().interrupt();
-    } finally {
-      turn.unlock();
     }
   }
 
-  private void checkOrPostpone(Held pass) throws GateException, IOException, InterruptedException {
+  private synchronized void drop(Result pass) {
+    if (last == pass) {
+      hold(null, 0);
+    }
+  }
+
+  private void checkOrPostpone(Result pass) throws InterruptedException {
+    Result result = checkNow(pass.address(), Trigger.TIMER);
+    if (result.failure() instanceof ProblemException problem && problem.retryLater() && weighIfFresh(pass) != null) {
+      hold(pass, Math.max(problem.retryAfter().toMillis(), LEAST_PAUSE_MS) * ThreadLocalRandom.current().nextDouble(1, 2));
+    } else {
+      hold(result, refreshWaitMs(result.verdict()));
+    }
+  }
+
+  /** Returns zero unless there is a verdict, and it passes. */
+  private double refreshWaitMs(Obtained verdict) {
+    if (verdict == null || verdict.found().result() == Decision.NEITHER) {
+      return 0;
+    }
+    long leftMs = gate.lifeLeft(verdict.found().claims(), verdict.want()).toMillis();
+    return Math.max(leftMs * ThreadLocalRandom.current().nextDouble(EARLIEST_SHARE, LATEST_SHARE), LEAST_PAUSE_MS);
+  }
+
+  /**
+   * Needs the turn. It holds nothing, so a check that goes on after its time is up brings no pass. An interrupt gives no
+   * result: that one caller has left is no failure for those that wait.
+   */
+  private Result checkNow(String address, Trigger trigger) throws InterruptedException {
+    long newsAtStart = news.get();
     try {
-      checkNow(pass.address(), Trigger.TIMER);
-    } catch (ProblemException e) {
-      if (!e.retryLater() || weighIfFresh(pass) == null || held != pass) {
-        throw e;
-      }
-      hold(pass, Math.max(e.retryAfter().toMillis(), LEAST_PAUSE_MS) * ThreadLocalRandom.current().nextDouble(1, 2));
+      return new Result(address, newsAtStart, stepLimit.run("the check", () -> obtain(address, trigger)), null);
+    } catch (GateException | IOException | RuntimeException e) {
+      return new Result(address, newsAtStart, null, e);
     }
   }
 
-  /** Needs the turn. After an exception it leaves the held verdict as it was. */
-  private Location checkNow(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
-    if (closed) {
-      throw new IllegalStateException("the session is closed");
-    }
-    Verdict verdict = ask(address, trigger);
-    Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0));
-    Held next = new Held(verdict.token(), want.address(address), address);
+  private Obtained obtain(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
+    String previous = store.load();
+    Verdict verdict = ask(address, trigger, previous);
+    Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0)).address(address);
     Location found;
     try {
-      found = weigh(next);
+      found = gate.locate(verdict.token(), want, nearKm);
     } catch (GateException e) {
       if (e.code() == Code.STALE) {
-        remember(next.token()); // At the border a true verdict has no life at all.
+        remember(verdict.token(), previous); // At the border a true verdict has no life at all.
       }
       throw e;
     }
-    remember(next.token());
-    double waitMs = gate.lifeLeft(found.claims(), want).toMillis() * ThreadLocalRandom.current().nextDouble(EARLIEST_SHARE, LATEST_SHARE);
-    hold(next, found.result() == Decision.NEITHER ? 0 : Math.max(waitMs, LEAST_PAUSE_MS));
-    return found;
+    remember(verdict.token(), previous);
+    return new Obtained(verdict.token(), want, found);
   }
 
-  private Verdict ask(String address, Trigger trigger) throws IOException, InterruptedException {
-    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList()).expectAddress(address).nearKm(nearKm).trigger(trigger);
+  /** Makes the check, and repeats it without what the service cannot take. What is null is left out. */
+  private Verdict ask(String address, Trigger trigger, String previous) throws IOException, InterruptedException {
+    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList()).expectAddress(address).nearKm(nearKm);
+    if (trigger != null) {
+      ask.trigger(trigger);
+    }
     try {
       return check.run(previous == null ? ask : ask.previous(previous));
     } catch (ProblemException e) {
-      if (previous == null || !"bad_previous".equals(e.code())) {
-        throw e;
+      if (previous != null && "bad_previous".equals(e.code())) {
+        return ask(address, trigger, null); // Its signing key has been revoked.
       }
-      previous = null; // Its signing key has been revoked.
-      return ask(address, trigger);
+      if (trigger != null && "conflict".equals(e.code())) {
+        return ask(address, null, null); // Both need cluster version 2.
+      }
+      throw e;
     }
   }
 
   /** Takes a token that the gate has found true. It refuses an earlier one, which the subject may have kept. */
-  private void remember(String token) throws GateException {
-    long seq = Gate.claimsOf(token).seq();
-    GateException.require(seq > previousSeq, Code.STALE, "the verdict is not fresh: the session has had it, or a later one");
-    previous = token;
-    previousSeq = seq;
+  private void remember(String token, String previous) throws GateException, IOException, InterruptedException {
+    Claims claims = Gate.claimsOf(token);
+    boolean newest = follows(claims, previous) && claims.seq() > newestSeq.getAndAccumulate(claims.seq(), Math::max);
+    GateException.require(newest, Code.STALE, "the verdict is not fresh: the session has had it, or a later one");
+    store.save(token);
   }
 
-  private Location weigh(Held verdict) throws GateException, IOException, InterruptedException {
+  /** Says whether a verdict is later than a stored one. That may be of another cell, whose numbers say nothing here, so a later date will do too. */
+  private static boolean follows(Claims claims, String stored) {
+    try {
+      Claims earlier = stored == null ? null : Gate.claimsOf(stored);
+      return earlier == null || claims.seq() > earlier.seq() || claims.iat() > earlier.iat();
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | JsonParseException e) {
+      return true;
+    }
+  }
+
+  private Location weigh(Result result) throws GateException, IOException, InterruptedException {
+    Obtained verdict = result.orThrow();
     return gate.locate(verdict.token(), verdict.want(), nearKm);
   }
 
-  private Location weighIfFresh(Held verdict) throws InterruptedException {
+  private Location weighIfFresh(Result result) throws InterruptedException {
     try {
-      return weigh(verdict);
+      return result.verdict() == null ? null : weigh(result);
     } catch (GateException | IOException e) {
       return null;
     }

@@ -16,6 +16,7 @@ public final class Want implements Cloneable {
   private Policy policy = Policy.DEFAULT;
   private boolean anySubjectKey;
   private boolean zonesByDevice;
+  private List<String> nearDespite = List.of();
   // Each of these is null until it is wanted.
   private String subjectKey;
   private List<String> addresses;
@@ -65,6 +66,11 @@ public final class Want implements Cloneable {
     return with(want -> want.zonesByDevice = true);
   }
 
+  /** The doubts that {@link Gate#near} lets through, of impossible_travel, device_flagged and device_stale. */
+  public Want nearDespite(String... doubts) {
+    return with(want -> want.nearDespite = List.of(doubts));
+  }
+
   /** The commitment whose blocks must have been located too. */
   public Want data(String commitment) {
     return with(want -> want.data = Objects.requireNonNull(commitment));
@@ -94,6 +100,8 @@ public final class Want implements Cloneable {
     GateException.require(anySubjectKey == (subjectKey == null), Code.BAD_WANT, "a want needs either subjectKey or anySubjectKey");
     GateException.require(policy.valid(), Code.BAD_WANT, "the policy needs 4 to 8 verifiers, and known waivers of what it does not require");
     GateException.require(maxAge == null || maxAge.compareTo(Duration.ZERO) > 0, Code.BAD_WANT, "maxAge must be above zero");
+    boolean known = List.of("impossible_travel", "device_flagged", "device_stale").containsAll(nearDespite);
+    GateException.require(known, Code.BAD_WANT, "nearDespite takes only impossible_travel, device_flagged and device_stale");
     if (addresses != null) {
       boolean valid = !addresses.isEmpty() && addresses.size() <= 8 && addresses.stream().map(Prefix::parse).allMatch(Objects::nonNull);
       GateException.require(valid, Code.BAD_WANT, "address takes 1 to 8 addresses, or prefixes no wider than /16 in IPv4 and /32 in IPv6");
@@ -135,6 +143,11 @@ public final class Want implements Cloneable {
   double boundKm(Claims claims) {
     boolean proven = claims.rule() >= 2 && claims.counted() >= policy.minVerifiers() && claims.maxKmOutside() != null;
     return proven ? claims.maxKmOutside() : Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns the doubt for which near refuses a verdict, or null. */
+  String doubtAgainstNear(Claims claims) {
+    return "CONFIRMED".equals(claims.outcome()) ? null : Weighing.statedDoubt(claims, nearDespite);
   }
 
   Instant freshUntil(Claims claims) {

@@ -1,5 +1,6 @@
 package regioncheck;
 
+import java.util.List;
 import java.util.Objects;
 
 /** Weighs a verdict that is true, fresh and wanted, together with the subject's device. */
@@ -14,7 +15,7 @@ final class Weighing {
     if (decisive != null) {
       return new Location(Decision.NEITHER, decisive, claims);
     }
-    String doubt = statedDoubt(claims);
+    String doubt = statedDoubt(claims, List.of());
     if (doubt == null) {
       doubt = deviceDoubt(claims, device == null ? askedDevice(claims.device()) : device);
     }
@@ -42,17 +43,17 @@ final class Weighing {
   }
 
   /** A doubt from the ask stands even if the gate is given another device. */
-  private static String statedDoubt(Claims claims) {
-    if (claims.travel() != null && claims.travel().impossible()) {
+  static String statedDoubt(Claims claims, List<String> except) {
+    if (claims.travel() != null && claims.travel().impossible() && !except.contains("impossible_travel")) {
       return "impossible_travel";
     }
     if (claims.device() == null) {
       return null;
     }
-    if (!claims.device().flags().isEmpty()) {
+    if (!claims.device().flags().isEmpty() && !except.contains("device_flagged")) {
       return "device_flagged";
     }
-    return Math.abs(claims.device().ageSeconds()) > MAX_DEVICE_AGE_SECONDS ? "device_stale" : null;
+    return Math.abs(claims.device().ageSeconds()) > MAX_DEVICE_AGE_SECONDS && !except.contains("device_stale") ? "device_stale" : null;
   }
 
   private static Device askedDevice(Claims.StatedDevice stated) {

@@ -3,7 +3,6 @@ package regioncheck;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.gson.Gson;
 import com.google.gson.JsonElement;
@@ -41,11 +40,31 @@ class GateTest {
     }));
   }
 
+  @TestFactory
+  Stream<DynamicTest> fetchesKeysAsTheTableSays() {
+    return Issuer.sequences(Issuer.TABLE.get("keyCases"), steps -> {
+      Issuer service = new Issuer();
+      for (String[] words : steps) {
+        switch (words[0]) {
+          case "service" -> {
+            service.state = words[1];
+          }
+          case "wait" -> {
+            service.now = service.now.plusSeconds(Long.parseLong(words[1]));
+          }
+          case "fetches" -> assertEquals(words[1], service.fetches.toString());
+          default -> assertEquals(words[1], say(() -> service.gate.pass(service.token(Issuer.HEADER.replace("own", words[0]), 0, null), Issuer.WANT)));
+        }
+      }
+    });
+  }
+
   @Test
   void refusesWhatTheServiceDidNotSignAsAVerdict() throws Exception {
     String good = issuer.token(Issuer.HEADER, 0, null);
     int last = good.length() - 1;
     List<String> forged = new ArrayList<>(List.of("", "a.b.c", good + "==", "x" + good, good.substring(0, last) + (char) (good.charAt(last) + 1)));
+    forged.add(null);
     forged.add(new Issuer().token(Issuer.HEADER, 0, null));
     Stream.of("EdDSA", "JWT", "own", "kid").forEach(word -> forged.add(issuer.token(Issuer.HEADER.replace(word, "none"), 0, null)));
     for (String token : forged) {
@@ -58,17 +77,17 @@ class GateTest {
   @Test
   void keysOutlastAShortOutageButNotFiveMinutes() throws Exception {
     assertEquals("ok", passFreshToken());
-    issuer.down = true;
+    issuer.state = "down";
     issuer.now = issuer.now.plusSeconds(299);
     assertEquals("ok", passFreshToken());
     issuer.now = issuer.now.plusSeconds(1);
-    assertThrows(IOException.class, this::passFreshToken);
+    assertEquals("no_keys", passFreshToken());
   }
 
   @Test
   void aClockThatIsSetBackKeepsNoRevokedKey() throws Exception {
     assertEquals("ok", passFreshToken());
-    issuer.revoked = true;
+    issuer.state = "revoked";
     issuer.now = issuer.now.minusSeconds(3600);
     assertEquals("forged", passFreshToken());
   }
@@ -83,6 +102,8 @@ class GateTest {
       return got instanceof Location found ? (found.result() + " " + Objects.toString(found.doubt(), "")).strip().toLowerCase() : "ok";
     } catch (GateException e) {
       return e.code().name().toLowerCase();
+    } catch (IOException e) {
+      return "no_keys";
     }
   }
 
@@ -102,6 +123,7 @@ class GateTest {
         case "regionHash" -> want.regionHash(value.getAsString());
         case "zonesHashes" -> want.zonesHashes(strings(value));
         case "zonesByDevice" -> value.getAsBoolean() ? want.zonesByDevice() : want;
+        case "nearDespite" -> want.nearDespite(strings(value));
         case "data" -> want.data(value.getAsString());
         case "policy" -> want.policy(Json.GSON.fromJson(value, Policy.class));
         case "maxAgeMs" -> want.maxAge(Duration.ofMillis(value.getAsLong()));

@@ -1,6 +1,8 @@
 package regioncheck;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.Signature;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -19,6 +22,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 
 /** Signs verdicts as a cluster would, on a clock that tests set. */
 final class Issuer {
@@ -28,14 +33,23 @@ final class Issuer {
   static final Want WANT = wantIn("US-CO");
 
   volatile Instant now = Instant.ofEpochSecond(1_800_000_000);
-  volatile boolean revoked;
-  volatile boolean down;
+  /** As in the table's keyCases. */
+  volatile String state = "up";
   final AtomicInteger fetches = new AtomicInteger();
   final Gate gate = new Gate(this::keys, false, () -> now);
   private final KeyPair key = assertDoesNotThrow(() -> KeyPairGenerator.getInstance("Ed25519").generateKeyPair());
 
   static Want wantIn(String region) {
     return new Want("northline", "ann", region, USUAL.getAsJsonObject("want").get("context").getAsString()).subjectKey("ed25519:ann");
+  }
+
+  /** Makes a test of each case of a table whose steps are a verb and its words. */
+  static Stream<DynamicTest> sequences(JsonElement cases, ThrowingConsumer<List<String[]>> play) {
+    assertFalse(cases.getAsJsonArray().isEmpty());
+    return cases.getAsJsonArray().asList().stream().map(JsonElement::getAsJsonObject).map(one -> {
+      List<String[]> steps = one.getAsJsonArray("steps").asList().stream().map(step -> step.getAsString().split(" ")).toList();
+      return DynamicTest.dynamicTest(one.get("name").getAsString(), () -> assertTimeoutPreemptively(Duration.ofMinutes(1), () -> play.accept(steps)));
+    });
   }
 
   static JsonObject object(String json) {
@@ -64,12 +78,16 @@ final class Issuer {
     });
   }
 
-  private String keys() throws IOException {
+  private String keys() throws IOException, InterruptedException {
     fetches.incrementAndGet();
-    if (down) {
+    if ("silent".equals(state)) {
+      Thread.sleep(Long.MAX_VALUE);
+    }
+    if ("down".equals(state)) {
       throw new IOException("down");
     }
-    var jwk = Map.of("kty", "OKP", "crv", "Ed25519", "kid", "own", "x", SubjectKey.of(key.getPublic()).replace("ed25519:", ""));
-    return Json.GSON.toJson(Map.of("keys", revoked ? List.of() : List.of(jwk)));
+    String kid = "revoked".equals(state) ? "next" : "own";
+    var jwk = Map.of("kty", "OKP", "crv", "Ed25519", "kid", kid, "x", SubjectKey.of(key.getPublic()).replace("ed25519:", ""));
+    return "garbled".equals(state) ? "<html>" : Json.GSON.toJson(Map.of("keys", List.of(jwk)));
   }
 }
