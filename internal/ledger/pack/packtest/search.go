@@ -3,6 +3,8 @@ package packtest
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
+	"io/fs"
 	"strings"
 	"testing"
 
@@ -25,8 +27,10 @@ func (s Stored) AddFolder(tb testing.TB, disk vfs.FS, dir string) Stored {
 		path := disk.PathJoin(dir, name)
 		if info, err := disk.Stat(path); err == nil && info.IsDir() {
 			s.AddFolder(tb, disk, path)
-		} else if content, err := disklog.ReadFile(disk, path); err == nil && !strings.HasPrefix(name, "ballast") { // An index deletes files at any time.
+		} else if content, err := disklog.ReadFile(disk, path); err == nil && !strings.HasPrefix(name, "ballast") {
 			s.Add(tb, path, content)
+		} else if errors.Is(err, fs.ErrNotExist) { // A compaction may have moved its content to a file that was not listed.
+			return s.AddFolder(tb, disk, dir)
 		}
 	}
 	return s
