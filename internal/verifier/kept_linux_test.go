@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp/filtertest"
 )
 
 // returning is a browser that can use its connection again.
@@ -69,6 +70,7 @@ func TestAKeptConnectionCarriesAnyNumberOfExchangesAndHoldsNoStack(t *testing.T)
 }
 
 func TestEveryProbeOnAConnectionThatWasIdleCanHaveAStamp(t *testing.T) {
+	filtertest.Need(t)
 	t.Parallel()
 	r := startSite(t).returning()
 	clocked := func() uint64 {

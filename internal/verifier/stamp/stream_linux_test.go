@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"regioncheck/internal/verifier/stamp/filtertest"
 )
 
 // pair is both ends of a connection on which a first byte has been read.
@@ -111,6 +113,7 @@ func TestAnAcknowledgementThatCameEarlyDoesNotDateTheAnswer(t *testing.T) {
 }
 
 func TestASystemThatAcknowledgesAtOnceStillGetsStamps(t *testing.T) {
+	filtertest.Need(t)
 	t.Parallel()
 	c := newPair(t)
 	require.Eventually(t, func() bool { c.probe(); c.acknowledgeAtOnce(); return c.answered() }, 20*time.Second, time.Millisecond)
@@ -122,6 +125,7 @@ func TestASystemThatAcknowledgesAtOnceStillGetsStamps(t *testing.T) {
 
 // A cheater's proxy sends the end of a message early, and the signature when it has it.
 func TestAnEndThatCameEarlyDoesNotDateWhatStandsBeforeIt(t *testing.T) {
+	filtertest.Need(t)
 	t.Parallel()
 	c := newPair(t)
 	// The filter drops segments that start with S, and sees them from their TCP header on.
@@ -135,6 +139,7 @@ func TestAnEndThatCameEarlyDoesNotDateWhatStandsBeforeIt(t *testing.T) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
 	}
 	require.NoError(t, unix.SetsockoptSockFprog(c.FD, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(dropS)), Filter: &dropS[0]}))
+	c.filtered = true // A socket has one filter, so the stream must not attach its own.
 	c.probe()
 	for _, part := range []string{"first", "Signature", "end"} {
 		c.say(part)
@@ -144,6 +149,9 @@ func TestAnEndThatCameEarlyDoesNotDateWhatStandsBeforeIt(t *testing.T) {
 	c.probe()
 	time.Sleep(time.Millisecond)
 	withheld := c.streams.Now()
+	readable, err := unix.IoctlGetInt(c.FD, unix.SIOCINQ)
+	require.NoError(t, err)
+	require.Zero(t, readable, "the signature has been withheld")
 	require.NoError(t, unix.SetsockoptInt(c.FD, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
 	c.hear("Signatureend")
 	assert.GreaterOrEqual(t, c.Arrived, withheld)
