@@ -2,6 +2,8 @@ module regioncheck
 
 go 1.26.0
 
+ignore ./dist
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/KimMachineGun/automemlimit v1.0.2
