@@ -118,7 +118,8 @@ func TestSlowDisksElectALeaderAtTheFirstTry(t *testing.T) {
 		longestSave(t, cluster, 2*time.Second)
 		term := latestLeadersTerm(t, leader)
 		leader.Kill()
-		longestSave(t, cluster, time.Second)
+		// Two votes, the leader's first entry and the save are synced in turn. Little else may take time.
+		assert.Less(t, longestSave(t, cluster, time.Second), 4*write+50*time.Millisecond)
 		assert.Equal(t, term+1, latestLeadersTerm(t, cluster.Leader()))
 	})
 }
