@@ -64,7 +64,7 @@ func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
 	emptied.Wipe()
 	emptied.Start()
 	cluster.AwaitReady()
-	requireFormats(4, 3, "6")
+	requireFormats(5, 4, "7")
 	require.True(t, raised(t, c))
 }
 

@@ -47,7 +47,7 @@ func TestANodeThatIsTooOldStopsAndSaysWhy(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
 		err := node.Run(ctx, node.Config{Credentials: in.Credentials(name), Data: t.TempDir(), Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
-		require.ErrorContains(t, err, "cluster version 3 is active, and release "+version.Release+" supports only up to 2", name)
+		require.ErrorContains(t, err, "cluster version 4 is active, and release "+version.Release+" supports only up to 3", name)
 	}
 
 	play("l1", host+":17400", func(conn net.Conn) { _, _ = conn.Write(append([]byte{byte(later + 5)}, make([]byte, 15)...)) })

@@ -23,7 +23,7 @@ const (
 	// V3 is that of release 0.7.0.
 	V3 Cluster = 3
 	// Newest is the last that this program supports. New clusters start there.
-	Newest = V2
+	Newest = V3
 )
 
 // Unnamed stands for the release of a node that does not say.

@@ -50,7 +50,7 @@ func TestAPeerOfAnotherReleaseIsNamedByItsVersion(t *testing.T) {
 	noise := make([]byte, headerSize)
 	rand.Read(noise)
 	for protocol, sent := range map[byte][]byte{
-		3: append([]byte{3}, noise...), 4: compressor.EncodeAll(noise, nil), 8: append([]byte{8}, noise...),
+		3: append([]byte{3}, noise...), 4: compressor.EncodeAll(noise, nil), 9: append([]byte{9}, noise...),
 	} {
 		near, far := net.Pipe()
 		go func() { _, _ = near.Write(sent) }()

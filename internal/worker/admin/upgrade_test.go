@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnUpgradeIsFinishedOnlyOnEveryNodesNewWord(t *testing.T) {
-	upgraded, old := enrol.Report{Release: "0.6.0", Supports: version.V2}, enrol.Report{Release: version.Unnamed, Supports: version.V1}
+	upgraded, old := enrol.Report{Release: version.Release, Supports: version.Newest}, enrol.Report{Release: version.Unnamed, Supports: version.V1}
 	aged := func(r enrol.Report, age time.Duration) enrol.Report {
 		r.AgeMs = age.Milliseconds()
 		return r
@@ -30,6 +30,9 @@ func TestAnUpgradeIsFinishedOnlyOnEveryNodesNewWord(t *testing.T) {
 		}},
 		"one is old":          {func(c *census, _ time.Duration) { c.heard[0].Reports["v1"] = old }, "upgrade these nodes to " + version.Release + ": v1"},
 		"one was never heard": {func(c *census, _ time.Duration) { c.nodes = append(c.nodes, "spare") }, "has heard: spare"},
+		"one is a version behind": {func(c *census, _ time.Duration) {
+			c.heard[0].Reports["v1"] = enrol.Report{Release: "0.6.0-dev", Supports: version.V2}
+		}, version.Release + ": v1"},
 		"one last spoke before the request": {
 			func(c *census, waited time.Duration) {
 				c.heard[0].Reports["v1"] = aged(upgraded, waited+time.Millisecond)
@@ -47,7 +50,7 @@ func TestAnUpgradeIsFinishedOnlyOnEveryNodesNewWord(t *testing.T) {
 				began := time.Now()
 				err := awaitSupport(t.Context(), func(context.Context) (census, error) {
 					taken := census{
-						nodes: []string{"l1", "v1"}, members: []ledger.Member{{Name: "l1", Up: true, Supports: version.V2}},
+						nodes: []string{"l1", "v1"}, members: []ledger.Member{{Name: "l1", Up: true, Supports: version.Newest}},
 						heard: []enrol.Heard{{Reports: map[string]enrol.Report{"l1": upgraded, "v1": upgraded}}},
 					}
 					c.edit(&taken, time.Since(began))
