@@ -52,7 +52,7 @@ func TestAnExtractVerifiesAloneAndShowsNobodyElse(t *testing.T) {
 	for want, selected := range []evidence.Selection{
 		{Subject: "nobody"}, {Subject: "alice", After: 750}, {Challenges: []string{last[1].Challenge, last[0].Challenge, last[1].Challenge}},
 	} {
-		summary, err = s.verify(s.extract(selected), evidence.VerifyOptions{})
+		summary, err = s.verify(s.extract(selected), evidence.VerifyOptions{AllowIncomplete: selected.Challenges != nil})
 		require.NoError(t, err)
 		assert.EqualValues(t, want, summary.Outcomes[api.Confirmed])
 	}

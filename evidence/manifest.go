@@ -11,6 +11,9 @@ import (
 	"regioncheck/internal/protocol/signed"
 )
 
+// ErrIncomplete is the flaw that VerifyOptions.AllowIncomplete waives.
+var ErrIncomplete = errors.New("the extract may lack verdicts")
+
 // Completeness is the service's signed word that an extract has every verdict that it selects. So whoever made or
 // passed on the file has left none out. The service itself could have, which only an export of the whole log shows.
 type Completeness struct {
@@ -93,9 +96,9 @@ func (v *verification) checkManifest() error {
 func (v *verification) requireComplete() error {
 	switch c := v.summary.Complete; {
 	case c == nil && v.summary.CompleteAt.IsZero():
-		return errors.New("nothing in it shows that it is complete: ask for a new extract")
+		return fmt.Errorf("%w: nothing in it shows that it is complete", ErrIncomplete)
 	case c != nil && v.extract.To.After(c.At):
-		return fmt.Errorf("it is complete only until %s, before its period ends: ask for a new extract", c.At.Format(time.RFC3339))
+		return fmt.Errorf("%w: it is complete only until %s, before its period ends", ErrIncomplete, c.At.Format(time.RFC3339))
 	}
 	return nil
 }

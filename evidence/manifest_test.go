@@ -67,7 +67,7 @@ func TestAnExtractThatLacksAVerdictFails(t *testing.T) {
 	s := newService(t)
 	s.bet("alice", "bob", "alice", "alice")
 	extract := s.extract(ofAlice)
-	summary, err := s.verify(extract, evidence.VerifyOptions{Complete: true})
+	summary, err := s.verify(extract, evidence.VerifyOptions{})
 	require.NoError(t, err)
 	assert.EqualValues(t, 4, summary.Complete.UpTo)
 	lines := slices.Collect(bytes.Lines(extract))
@@ -107,16 +107,27 @@ func TestAnExtractWithoutAManifestIsNotTakenAsComplete(t *testing.T) {
 	s.released = true
 	s.bet("alice", "bob")
 	extract := s.extract(ofAlice)
-	summary, err := s.verify(extract, evidence.VerifyOptions{})
+	summary, err := s.verify(extract, evidence.VerifyOptions{AllowIncomplete: true})
 	require.NoError(t, err)
 	assert.Nil(t, summary.Complete)
-	s.requireFlaw(extract, evidence.VerifyOptions{Complete: true}, "nothing in it shows that it is complete")
+	s.requireFlaw(extract, evidence.VerifyOptions{}, "nothing in it shows that it is complete")
+}
+
+func TestAnExtractCannotBePassedOffAsAnEarlierReleases(t *testing.T) {
+	s := newService(t)
+	s.bet("alice", "alice")
+	lines := slices.Collect(bytes.Lines(s.extract(ofAlice)))
+	cut := bytes.Join(slices.Delete(lines, len(lines)-2, len(lines)-1), nil)
+	cut = headMember.ReplaceAll(manifestMember.ReplaceAll(cut, nil), nil)
+	cut = bytes.Replace(cut, []byte(`"version":4`), []byte(`"version":3`), 1)
+	_, err := s.verify(cut, evidence.VerifyOptions{})
+	require.ErrorIs(t, err, evidence.ErrIncomplete)
 }
 
 func TestAnExtractIsNotCompleteIfItsCheckpointIsFromBeforeItsPeriodEnds(t *testing.T) {
 	s := newService(t)
 	s.bet("alice")
-	read, complete := time.UnixMilli(s.head().TimeMs), evidence.VerifyOptions{Complete: true}
+	read, complete := time.UnixMilli(s.head().TimeMs), evidence.VerifyOptions{}
 	_, err := s.verify(s.extract(evidence.Selection{Subject: "alice", To: read}), complete)
 	require.NoError(t, err)
 	s.requireFlaw(s.extract(evidence.Selection{Subject: "alice", To: read.Add(time.Second)}), complete, "before its period ends")

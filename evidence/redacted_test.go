@@ -34,7 +34,7 @@ func TestARedactedVerdictKeepsItsPlaceInExportsAndExtracts(t *testing.T) {
 		s.export(evidence.ExportOptions{}), s.export(evidence.ExportOptions{Challenge: saved[1].Challenge}),
 		s.extract(evidence.Selection{Region: "US-CO"}), s.extract(evidence.Selection{Challenges: []string{saved[1].Challenge}}),
 	} {
-		summary, err := s.verify(file, evidence.VerifyOptions{Kept: []string{saved[1].Token}})
+		summary, err := s.verify(file, evidence.VerifyOptions{Kept: []string{saved[1].Token}, AllowIncomplete: true})
 		require.NoError(t, err)
 		assert.EqualValues(t, 1, summary.Redacted)
 		assert.NotContains(t, string(file), "alice")

@@ -182,6 +182,7 @@ func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*
 		return nil, err
 	}
 	tokenLine := bytes.Count(text, []byte("\n")) + 3
+	options.AllowIncomplete = true // The signed statement names the verdicts that must be there.
 	summary, err := Verify(ctx, bytes.NewReader(extract), options)
 	if flaw, flawed := errors.AsType[*FlawError](err); flawed {
 		flaw.Line += tokenLine

@@ -33,7 +33,11 @@ type VerifyOptions struct {
 	Kept []string
 	// Proofs, from Link, are for the kept checkpoints that lie outside the export's verdicts, or for any with an extract.
 	Proofs []api.Consistency
-	// Complete refuses an extract that has no manifest, and the export of a single verdict. Anybody can take a manifest out.
+	// AllowIncomplete accepts an extract that has no manifest, or whose period ends after its checkpoint. It is off because
+	// anybody can take out a verdict together with the manifest, and the file then looks like one of 0.5.1. Turn it on for
+	// an extract of 0.5.1 or earlier, or of named challenges, if what it may lack does not matter. See journal/complete-extracts.md.
+	AllowIncomplete bool
+	// Complete also refuses the export of a single verdict, and overrides AllowIncomplete.
 	Complete bool
 	// Lab accepts verdicts from a slowed map.
 	Lab bool

@@ -26,8 +26,22 @@ The manifest rests on the search, and so on what [the index](search-index.md) re
 | Search a narrower selection, and edit the first line | The selection is signed |
 | End at an earlier checkpoint | The signed head's time is printed. The reader must look at it |
 | Erase the subject before or during the search | The last page reads the erasures after its verdicts, and signs how far they reach |
-| Strip the manifest, and call the file version 3 | `verify` warns, and `--complete` refuses. It cannot refuse by default, since 0.5.1's extracts must pass |
+| Strip the manifest, and call the file version 3 | `verify` refuses it, unless told `--allow-incomplete` |
 | Check one person under two names | None |
 
 The fourth has a price: a key with the scope `audit` can learn whether a name was erased. I first meant to sign only that *some* subject had been. With daily erasures that would
 excuse every gap in every extract. A search by context alone still gets that weak form, since an erased verdict no longer has its context.
+
+## Refusing by default
+
+At first `verify` passed an extract with no manifest, with a warning, so that 0.5.1's would pass. A regulator who forgot `--complete` then had no protection at all.
+An engineer (a model) looked for a way to tell an old extract from a stripped one. The first three options were reasoned through, and not built.
+
+| Option | Against |
+|---|---|
+| Sign a mark into each checkpoint | 0.5.1's `verify` refuses a checkpoint with a further line, so no auditor's old program could read any export. And a tenant who kept one old checkpoint could still cut all history before it |
+| Refuse only extracts with a verdict from after the upgrade | An ordinary record does not show that. The tenant could also take all of those out |
+| Give the audit key a date from which manifests are due | Every auditor needs a new key, and a checkpoint has no date |
+| **Refuse every extract that does not show that it is complete** | An old extract needs `--allow-incomplete`, and so does one made before the upgrade is finished |
+
+An old extract and a stripped one prove the same, so it is right that they get the same answer. A statement's extract is exempt, since the signed statement names its verdicts.

@@ -28,7 +28,7 @@ func selection(q api.AuditQuery, challenge string) evidence.Selection {
 }
 
 func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, selected evidence.Selection, table bool) error {
-	write, caveat := evidence.Extract, incomplete
+	write, caveat := evidence.Extract, incomplete+" 'regioncheck verify' needs --allow-incomplete for it."
 	if table {
 		write, caveat = evidence.WriteCSV, "A table has no evidence, so it cannot be verified."
 	}
@@ -42,7 +42,7 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 		return err
 	}
 	if done.Complete {
-		caveat = "The service signed that its search found no others. Check that with 'regioncheck verify --complete'."
+		caveat = "The service signed that its search found no others. Check that with 'regioncheck verify'."
 	}
 	if done.Verdicts == 0 {
 		caveat = "Subjects, regions and contexts must match exactly, capitals included, and a date is in UTC."

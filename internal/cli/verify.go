@@ -28,7 +28,7 @@ With - the export is read from standard input. The exit code is 3 if it does not
 		Example: `  regioncheck verify history.jsonl --key ed25519:6kzD…
   regioncheck verify history.jsonl --key ed25519:6kzD… --kept verdict.json
   regioncheck verify tuesday.jsonl --key ed25519:6kzD… --after 812 --kept monday.jsonl
-  regioncheck verify alice.jsonl --key ed25519:6kzD… --complete --kept monday.jsonl --proof proof.json`,
+  regioncheck verify alice.jsonl --key ed25519:6kzD… --kept monday.jsonl --proof proof.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			for _, file := range keptFiles {
@@ -52,7 +52,9 @@ With - the export is read from standard input. The exit code is 3 if it does not
 	flags.StringArrayVar(&keptFiles, "kept", nil, "file with another export, a checkpoint, a verdict or a head, that this one must agree with; may be repeated")
 	flags.StringArrayVar(&proofFiles, "proof", nil, "file from 'regioncheck audit prove' that links it to a kept one; may be repeated")
 	flags.Uint64Var(&options.After, "after", 0, "accept an export that starts after this sequence number")
-	flags.BoolVar(&options.Complete, "complete", false, "refuse an extract unless the service signed that it lacks nothing")
+	flags.BoolVar(&options.AllowIncomplete, "allow-incomplete", false, "accept an extract that may lack verdicts, such as one made by 0.5.1 or earlier")
+	flags.BoolVar(&options.Complete, "complete", false, "also refuse the export of a single verdict")
+	command.MarkFlagsMutuallyExclusive("complete", "allow-incomplete")
 	flags.BoolVar(&options.Lab, "lab", false, "accept verdicts from a lab's slowed map")
 	needFlags(command, "key")
 	return command
@@ -90,6 +92,9 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 	err = a.print(cmd, result, func(w io.Writer) {
 		if flawed {
 			fmt.Fprintln(w, "NOT VERIFIED:", flaw)
+			if errors.Is(flaw, evidence.ErrIncomplete) {
+				fmt.Fprintln(w, "Ask for a new extract, once the cluster's upgrade is finished. To check only the verdicts that this one has, give --allow-incomplete.")
+			}
 			return
 		}
 		if checked != nil {

@@ -86,6 +86,7 @@ func (c *cluster) awaitAddresses() {
 }
 
 // prepare makes the cluster ready to run. The stored certificates expire, so each node gets one from a new authority.
+// As in a rotation it still trusts the old one, which its stored marks name.
 func (c *cluster) prepare() {
 	c.awaitAddresses()
 	authority, err := identity.NewAuthority()
@@ -94,7 +95,10 @@ func (c *cluster) prepare() {
 	for name, role := range map[string]identity.Role{"l1": identity.Ledger, "l2": identity.Ledger, "l3": identity.Ledger, "c1": identity.Coordinator} {
 		id, err := authority.NewIdentity(role, name, []string{coordinatorHost})
 		require.NoError(c.t, err)
+		stored, err := identity.Load(c.credentials(name))
+		require.NoError(c.t, err)
 		require.NoError(c.t, id.Save(c.credentials(name)))
+		require.NoError(c.t, id.Trust(c.credentials(name), append(id.Trusted(), stored.Trusted()...)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package released_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 
@@ -22,10 +23,11 @@ func oneHistory(c *cluster) {
 
 	all := c.must("audit", "export", c.path("all.jsonl"), "--tenant", "northline", "--from", "2001-01-01")
 	assert.EqualValues(t, len(stored), values(t, all)[0].(map[string]any)["verdicts"])
-	c.must("verify", c.path("all.jsonl"), key, "--kept", c.path("again.jsonl"))
+	unfinished := fmt.Sprint("--allow-incomplete=", c.release < "0.6.0") // Manifests begin once the upgrade is finished.
+	c.must("verify", c.path("all.jsonl"), key, unfinished, "--kept", c.path("again.jsonl"))
 
 	c.must("audit", "export", c.path("one.jsonl"), "--tenant", "northline", "--subject", subject)
-	c.must("verify", c.path("one.jsonl"), key, "--kept", c.path("all.jsonl"))
+	c.must("verify", c.path("one.jsonl"), key, unfinished, "--kept", c.path("all.jsonl"))
 	c.must("audit", "export", c.path("one.csv"), "--tenant", "northline", "--subject", subject)
 	assert.Equal(t, strings.Count(c.read("one.jsonl"), `{"verdict"`), strings.Count(c.read("one.csv"), "\n"))
 }

@@ -37,7 +37,11 @@ func TestCheckpointsExtractsStatementsAndIndexesAreRead(t *testing.T) {
 			return
 		}
 		for _, name := range []string{"export.jsonl", "extract.jsonl", "statement.txt"} {
-			c.must("verify", c.path(name), "--key", c.read("audit.pub"), "--kept", c.path("log.checkpoint"))
+			args := []string{"verify", c.path(name), "--key", c.read("audit.pub"), "--kept", c.path("log.checkpoint")}
+			if name == "extract.jsonl" && c.release < "0.6.0" {
+				args = append(args, "--allow-incomplete")
+			}
+			c.must(args...)
 		}
 		sameAnswer(c.t, c.read("answers/commit.json"), c.must("data", "check", c.path("data.index"), c.path("data.bin")))
 	})
@@ -176,12 +180,16 @@ func sameCatalog(t *testing.T, c *cluster) {
 	kinds := map[string]bool{}
 	for _, entry := range changes.Put {
 		kind, _, _ := strings.Cut(entry.Key, "/")
-		if kind == "ledger" { // The replicas' own, which is only a name.
+		if kind == "ledger" || kind == "ledger-coordinators" { // These are the replicas' own.
 			continue
 		}
 		kinds[kind] = true
 		value, err := catalog.Decode(entry)
 		require.NoError(t, err, entry.Key)
+		if raw, isRaw := value.(*catalog.Raw); isRaw {
+			assert.EqualValues(t, entry.Value[1:], *raw)
+			continue
+		}
 		sameAnswer(t, string(entry.Value[1:]), encode(t, value))
 	}
 	assert.NotEqual(t, kinds["fleetcheckpoint"], kinds["fleetprogress"], "a coordinator migrates the one to the other")
