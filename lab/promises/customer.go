@@ -126,6 +126,9 @@ func (c *customer) holdOf(url, label string) (id string) {
 	return ""
 }
 
+// loseEnrolments is for after the restore of an older backup, which keeps later holds, borders and removals, but no later enrolment.
+func (c *customer) loseEnrolments() { c.shown[listServers] = nil }
+
 // expectOneView requires that every coordinator shows every change.
 func (c *customer) expectOneView() {
 	for _, url := range c.site.described().URLs {

@@ -1,11 +1,37 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"sync"
 )
+
+// newestVersion is this release's cluster version.
+const newestVersion = 3
+
+// versionsOfReleases has that of each release from which a cluster can be upgraded.
+var versionsOfReleases = map[string]int{"0.5.1": 1, "0.6.0": 2}
+
+// installPrevious makes the site one of an earlier release.
+func (s *site) installPrevious(ctx context.Context, previous string) error {
+	s.latest = s.installed()
+	s.upgrade(previous)
+	printed, err := exec.CommandContext(ctx, previous, "--version").Output()
+	if err != nil {
+		return err
+	}
+	for release, version := range versionsOfReleases {
+		if bytes.Contains(printed, []byte(release)) {
+			s.foundedAt = version
+			s.lacksManifests.Store(version == 1)
+			return nil
+		}
+	}
+	return fmt.Errorf("no upgrade is supported from %s", printed)
+}
 
 // An upgrade is a drill that follows docs/operations-upgrade.md, while a customer keeps the previous release's programs.
 type upgrade struct {
@@ -35,11 +61,12 @@ func (d *drill) rollBothWaysAndFinish() {
 		u.verifyWithThePreviousRelease()
 		u.roll("while rolling forward again", d.load.program, u.rollVerifiers, u.rollCoordinators, u.rollReplicas)
 
-		u.expectVersion(1)
+		u.expectVersion(d.site.foundedAt)
 		began := d.addToBackup(backup)
 		d.seamlessly("while finishing the upgrade", func() {
 			d.run("upgrade", "finish")
-			u.expectVersion(2)
+			u.expectVersion(newestVersion)
+			d.site.lacksManifests.Store(false)
 			u.work()
 			d.eraseAll(leavers[3:])
 			u.replaceDisk(d.names[0])
@@ -53,8 +80,10 @@ func (d *drill) rollBothWaysAndFinish() {
 			d.byName[name].flags = d.site.archived("--window", "256KiB")
 		}
 		d.restoreInPlaceOfAll(backup, began, d.names[1], func() {})
-		u.expectVersion(2)
+		u.expectVersion(newestVersion)
 		d.normal("after a restore of a backup from before the upgrade was finished")
+		u.customer.loseEnrolments()
+		u.customer.expectOneView()
 		return nil
 	})(d.ctx))
 }

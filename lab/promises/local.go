@@ -132,8 +132,9 @@ func play(ctx context.Context, s *site, load workload) (err error) {
 		if load.previous == "" {
 			return errors.New("this scenario needs --previous")
 		}
-		s.latest = load.program
-		s.upgrade(load.previous)
+		if err := s.installPrevious(ctx, load.previous); err != nil {
+			return err
+		}
 	}
 	hosts := slices.Repeat([]string{loopback(0)}, 5)
 	if err := s.install(ctx, hosts[:plan.replicas], hosts[:3], hosts[:3]); err != nil {
