@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 at_least = $(shell share=$$(($$(nproc) / 4)); echo $$((share > $(1) ? share : $(1))))
 GO_TEST = $(GO) test -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off
 
-.PHONY: build test test-api lint cross test-arm64 demo promises sdk test-sdk package image clean
+.PHONY: build test test-api test-known lint cross test-arm64 demo promises sdk test-sdk package image clean
 
 # Builds bin/regioncheck and bin/regionlab. The compiler needs a sixth less time if it collects its garbage less often.
 build:
@@ -28,6 +28,10 @@ test: build
 # as both programs, even without inlining and debug data.
 test-api:
 	$(GO_TEST) -gcflags='github.com/pb33f/...=-l -dwarf=false' ./api
+
+# Each of these tests passes only while the open bug that it names still shows.
+test-known:
+	$(GO_TEST) -tags known -run '^TestKnown' $$(grep -rl --include '*_test.go' '^//go:build.*known' ./api ./client ./evidence ./internal ./prover | xargs dirname | sort -u)
 
 # The linter's cache holds absolute paths, so checkouts that share one get each other's findings.
 lint: export GOLANGCI_LINT_CACHE := $(CURDIR)/dist/lint-cache
