@@ -1,23 +1,10 @@
 #!/bin/bash
 # Fills a new folder with what a release stores. Run it once for each release, with that release's
-# regioncheck on the PATH:  make.sh 0.5.0
+# regioncheck on the PATH:  make.sh 0.6.0
 set -euo pipefail
 umask 077
 mkdir "$1" "$1/answers" && out=$(cd "$1" && pwd)
-work=$(mktemp -d)
-trap 'jobs -p | xargs -r kill; wait; rm -rf "$work"' EXIT
-cd "$work"
-
-start() { regioncheck "$1" --credentials "cluster/nodes/$2" --data "data/$2" 2>> "$2.log" & echo $! > "$2.pid"; }
-stop() { kill "$(cat "$1.pid")" && wait "$(cat "$1.pid")" && rm "$1.pid"; }
-retry() { for _ in $(seq 30); do "$@" && return; sleep 0.5; done; return 1; }
-outcome() { (regioncheck check "${@:2}" || true) | grep "$1"; }
-verifier() {
-	printf '{"name": "v%s", "role": "verifier", "address": "127.0.77.2%s:17402", "metro": "M%s",
-		"position": {"lat": %s, "lon": %s}, "error_km": %s}' "$1" "$1" "$@"
-}
-box() { printf '[[[%s,%s],[%s,%s],[%s,%s],[%s,%s],[%s,%s]]]' "$1" "$2" "$3" "$2" "$3" "$4" "$1" "$4" "$1" "$2"; }
-region() { echo "{\"type\": \"Polygon\", \"coordinates\": $2}" | regioncheck region upload "$1" - "${@:3}"; }
+source "$(dirname "$0")/lib.sh"
 
 # The prover seems to be near v1 and v2. v6 and v7 are listed too far from each other alone, which makes a dispute.
 cat > plan.json <<END
@@ -31,7 +18,6 @@ cat > plan.json <<END
 END
 regioncheck init cluster --plan plan.json --json > init.json
 cp -r cluster/nodes/c1 "$out/founder"
-export REGIONCHECK_URL=https://127.0.77.11:17443 REGIONCHECK_CA=cluster/ca.pem REGIONCHECK_API_KEY_FILE=cluster/admin.key
 for n in l1 l2 l3; do start ledger $n; done
 start coordinator c1
 for n in 1 2 3 4 5 6 7; do start verifier v$n; done
@@ -88,7 +74,6 @@ regioncheck audit erase --subject web-3 --tenant northline --yes
 regioncheck tenants set cobalt --retention-days 3653
 regioncheck audit holds add --subject dave --label 'case 1' --tenant cobalt
 regioncheck audit holds least-age 30 --tenant cobalt
-purged() { ! regioncheck replica status --credentials cluster/nodes/l1 --json | grep -q purging; }
 sleep 5 && retry purged
 
 # A restore leaves its mark in the log and an outage in the catalog, and its jump in the sequence brings on a checkpoint.
@@ -126,7 +111,6 @@ regioncheck keys endorse other-audit.key
 regioncheck keys endorse cluster/audit.key
 sleep 6
 
-answer() { regioncheck "${@:2}" --json > "$out/answers/$1.json"; }
 answer audit audit --tenant northline
 answer set-aside audit set-aside --tenant northline
 grep erin "$out/answers/set-aside.json"
