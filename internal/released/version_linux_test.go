@@ -20,7 +20,11 @@ func TestDataFoldersReadTheSameOnceTheUpgradeIsFinished(t *testing.T) {
 		// The stored verifiers are not run, so the command would refuse.
 		id, state, err := credentials.Load(c.credentials("c1"))
 		require.NoError(t, err)
-		require.Equal(t, version.V1, id.Version.Active())
+		storedAt := version.V1
+		if c.release >= "0.6.0" {
+			storedAt = version.V2
+		}
+		require.Equal(t, storedAt, id.Version.Active())
 		client := ledger.NewClient(id, slices.Collect(maps.Values(state.Cluster.Replicas)))
 		defer client.Close()
 		active, err := client.RaiseVersion(t.Context(), version.Newest)
