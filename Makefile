@@ -43,9 +43,9 @@ cross:
 	GOOS=darwin GOARCH=arm64 $(GO) build -o dist/darwin-arm64/ ./cmd/regioncheck
 	GOOS=windows GOARCH=amd64 $(GO) build -o dist/windows-amd64/ ./cmd/regioncheck
 
-# `verify` compares the judge's results bit for bit, on any processor. This needs qemu-user.
+# `verify` compares the judge's results bit for bit, on any processor, and auditors compare hashes. This needs qemu-user.
 test-arm64:
-	GOARCH=arm64 $(GO) test -exec qemu-aarch64 -run SameEverywhere ./internal/geo/judge
+	GOARCH=arm64 $(GO) test -exec qemu-aarch64 -run SameEverywhere ./internal/geo/judge ./internal/geo/region
 
 demo: build
 	bin/regionlab demo

@@ -882,7 +882,7 @@ paths:
       operationId: getZones
       tags: [regions]
       summary: A region's exclusion zones and their versions
-      description: They are the tenant's own, or else the shared ones.
+      description: They are the tenant's own and the shared ones. If there are both, `hash` and `count` are of the two joined.
       security: [{apiKey: []}]
       parameters:
         - $ref: '#/components/parameters/name'
@@ -902,7 +902,8 @@ paths:
       summary: Upload a version of a region's exclusion zones
       description: >-
         The file is read as a region's is, and replaces all the zones. It may have 2,000, which may overlap. The region's hash
-        stays the same, and challenges in flight keep their version. A tenant's own zones hide shared ones.
+        stays the same, and challenges in flight keep their version. A tenant's own zones add to shared ones, and the limit is
+        for both together. A file is refused if no zone is in the region, or if one seems to have lost a coordinate's sign.
       security: [{apiKey: [regions]}]
       parameters:
         - $ref: '#/components/parameters/name'

@@ -23,9 +23,13 @@ func (c *Coordinator) extrasOf(a *admitted, form sig.Form) (extras challenge.Ext
 	extras.KeyForm = form
 	extras.Trigger = a.Trigger
 	extras.Recheck = catalog.RecheckFor(snapshot, a.tenant, a.Region)
-	if layer, _ := catalog.ZonesFor(snapshot, a.tenant, a.Region); layer.Hash != "" {
+	zones, err := catalog.ZonesHash(snapshot, a.tenant, a.Region)
+	if err != nil {
+		return extras, err
+	}
+	if zones != "" {
 		extras.ZonesByDevice = a.ZonesByDevice
-		if _, err := hex.Decode(extras.ZonesHash[:], []byte(layer.Hash)); err != nil {
+		if _, err := hex.Decode(extras.ZonesHash[:], []byte(zones)); err != nil {
 			return extras, err
 		}
 	}

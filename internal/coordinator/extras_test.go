@@ -210,6 +210,33 @@ func TestZonesAreSignedBesideTheOutcome(t *testing.T) {
 	})
 }
 
+func TestATenantsZonesNeverHideTheSharedOnes(t *testing.T) {
+	inUteMountain := geo.Point{Lat: 37.1, Lon: -108.5}
+	for _, tenantFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			zoneAt := func(device geo.Point) string {
+				claims, _ := r.prove(r.askFrom(device), home)
+				_, err := r.Catalog.VisibleShape(t.Context(), northline, claims.Zones.Hash)
+				require.NoError(t, err, "an export needs it")
+				return claims.Zones.Name
+			}
+			if tenantFirst {
+				r.putZones(northline, "name=Stadium")
+				r.putZones("", "name=Ute Mountain")
+				assert.Equal(t, api.CodeUnavailable, r.refusal(r.askFrom(inUteMountain)))
+				require.NoError(t, r.Catalog.JoinZones(t.Context()))
+			} else {
+				r.putZones("", "name=Ute Mountain")
+				r.putZones(northline, "name=Stadium")
+			}
+			assert.Equal(t, []string{"Ute Mountain", "Stadium", ""}, []string{zoneAt(inUteMountain), zoneAt(recordtest.Stadium), zoneAt(recordtest.Denver)})
+			r.change(func(tx *catalog.Tx) { catalog.RemoveZones(tx, "/US-CO") })
+			assert.Equal(t, []string{"", "Stadium"}, []string{zoneAt(inUteMountain), zoneAt(recordtest.Stadium)})
+		})
+	}
+}
+
 func TestAWatchedServerGetsNoZonesAndNoRule(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)

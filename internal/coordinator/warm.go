@@ -41,6 +41,9 @@ func (c *Coordinator) KeepWarm(ctx context.Context) {
 		if err := enrol.RespellMetros(ctx, c.Catalog); err != nil {
 			slog.Warn("cannot give each metro one spelling", "error", err)
 		}
+		if err := c.Catalog.JoinZones(ctx); err != nil {
+			slog.Warn("cannot join tenants' exclusion zones with the shared ones", "error", err)
+		}
 		if err := c.Catalog.MigrateRegions(ctx); err != nil {
 			slog.Warn("cannot rewrite the regions of an earlier release", "error", err)
 			continue

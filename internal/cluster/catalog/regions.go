@@ -106,8 +106,14 @@ func storeShape(tx *Tx, id, hash string, encoded []byte) error {
 	if tenant != "" && total > maxTenantBytes {
 		return api.Refuse(api.CodeTooLarge, "a tenant's regions, with all their versions, take at most %d MiB", maxTenantBytes>>20)
 	}
-	putShape(tx, hash, encoded, len(encoded) <= listedShapeBytes && total <= listedTenantBytes && listedBorders.On(tx.Version()))
+	putShape(tx, hash, encoded, isListedShape(tx, tenant, encoded))
 	return nil
+}
+
+// isListedShape reports whether a tenant's new shape goes in the lists.
+func isListedShape(tx *Tx, tenant string, encoded []byte) bool {
+	total := regionBytes(tx.snapshot, tenant) + len(encoded)
+	return len(encoded) <= listedShapeBytes && total <= listedTenantBytes && listedBorders.On(tx.Version())
 }
 
 // addVersion gives a region, which may be new, a version whose shape is stored.

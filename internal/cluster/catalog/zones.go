@@ -5,6 +5,7 @@ package catalog
 // have its own for a shared region.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"strings"
@@ -61,29 +62,71 @@ func RecheckFor(s *Snapshot, tenant, name string) api.Recheck {
 	return api.Recheck{}
 }
 
-// ZonesFor returns the tenant's own zones for a region, or else the shared ones, or else the zero value.
+// ZonesFor returns the zones that apply to a tenant's checks in a region, or the zero value. Those are its own and the
+// shared ones, joined if it has both. Until they have been joined it returns its own, and ZonesHash refuses asks.
 func ZonesFor(s *Snapshot, tenant, name string) (_ ZoneLayer, owner string) {
-	if s.rows(zoneLayers.name).Len() == 0 {
-		return ZoneLayer{}, ""
+	own, shared := layersOf(s, tenant, name)
+	if own.Hash == "" {
+		return shared, ""
 	}
-	for _, owner := range [...]string{tenant, ""} {
-		if layer, ok := zoneLayers.Get(s, RegionID(owner, name)); ok && layer.Hash != "" {
-			return *layer, owner
-		}
+	if joined, ready := joinOf(s, RegionID(tenant, name), own, shared); ready {
+		return own.joinedAs(joined, shared), tenant
 	}
-	return ZoneLayer{}, ""
+	return own, tenant
 }
 
-// PutZones makes encoded, which has count zones, a region's current ones. It returns the version, and whether that is new.
-func PutZones(tx *Tx, id string, encoded []byte, count int) (_ api.RegionVersion, added bool, _ error) {
-	version := api.RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), CreatedAt: tx.Now()}
-	layer, _ := zoneLayers.Read(tx, id)
-	if err := storeShape(tx, id, version.Hash, encoded); err != nil || layer.Hash == version.Hash {
-		return version, false, err
+// ZonesHash returns the version of the zones that a new challenge must name, which is empty if there are none.
+func ZonesHash(s *Snapshot, tenant, name string) (string, error) {
+	own, shared := layersOf(s, tenant, name)
+	if own.Hash == "" || shared.Hash == "" {
+		return cmp.Or(own.Hash, shared.Hash), nil
 	}
-	zoneVersions.Put(tx, versionID(id, layer.Versions+1), version)
-	zoneLayers.Put(tx, id, ZoneLayer{Hash: version.Hash, Count: count, Versions: layer.Versions + 1, ShapeBytes: layer.ShapeBytes + len(encoded)})
-	return version, true, nil
+	if joined, ready := joinOf(s, RegionID(tenant, name), own, shared); ready {
+		return joined, nil
+	}
+	if err := checkJoinable(own, shared); err != nil {
+		return "", err
+	}
+	return "", errNotJoined
+}
+
+func layersOf(s *Snapshot, tenant, name string) (own, shared ZoneLayer) {
+	if s.rows(zoneLayers.name).Len() == 0 {
+		return own, shared
+	}
+	if layer, ok := zoneLayers.Get(s, RegionID(tenant, name)); ok && tenant != "" {
+		own = *layer
+	}
+	if layer, ok := zoneLayers.Get(s, RegionID("", name)); ok && layer.Hash != "" {
+		shared = *layer
+	}
+	return own, shared
+}
+
+// PutZones makes encoded, which has count zones, a region's current ones. It returns the zones that then apply, as
+// ZonesFor will, and the versions that it has added.
+func PutZones(tx *Tx, id string, encoded []byte, count int) (inUse ZoneLayer, added []api.RegionVersion, _ error) {
+	hash := ShapeID(sha256.Sum256(encoded))
+	layer, _ := zoneLayers.Read(tx, id)
+	if err := storeShape(tx, id, hash, encoded); err != nil {
+		return inUse, nil, err
+	}
+	if layer.Hash != hash {
+		layer.Hash, layer.Count = hash, count
+		added = append(added, layer.addVersion(tx, id, hash, len(encoded)))
+	}
+	inUse, joined, err := layer.join(tx, id, encoded)
+	return inUse, append(added, joined...), err
+}
+
+// addVersion counts a stored shape among the layer's versions, which makes it visible to the layer's owner.
+func (l *ZoneLayer) addVersion(tx *Tx, id, hash string, size int) api.RegionVersion {
+	version := api.RegionVersion{Hash: hash, CreatedAt: tx.Now()}
+	l.Versions++
+	l.ShapeBytes += size
+	zoneVersions.Put(tx, versionID(id, l.Versions), version)
+	zoneLayers.Put(tx, id, *l)
+	return version
 }
 
 // RemoveZones takes a region's zones out of use, and reports whether it had any. Their versions stay, as verdicts name them.

@@ -33,13 +33,13 @@ type Parsed struct {
 // Encode returns the region's stored form.
 func (p Parsed) Encode() []byte { return p.Encoded }
 
-func parse(file []byte, options region.Options) Parsed {
+func parse(file, border []byte, options region.Options) Parsed {
 	if options.NameBy != "" {
-		zones, err := region.ParseZones(file, options)
+		parsed, err := parseZones(file, border, options)
 		if err != nil {
 			return Parsed{Refusal: err.Error()}
 		}
-		return Parsed{Encoded: zones.Encode(), Notes: zones.Notes(), Zones: zones.Len()}
+		return parsed
 	}
 	r, err := region.Parse(file, options)
 	if err != nil {
@@ -48,13 +48,26 @@ func parse(file []byte, options region.Options) Parsed {
 	return Parsed{Encoded: r.Encode(), Notes: r.Notes()}
 }
 
-// Parse runs program on the file, on one core and until ctx ends.
-// With no program, as when a node shares its process, it parses the file here.
-func Parse(ctx context.Context, program string, file []byte, options region.Options) (Parsed, error) {
-	if program == "" {
-		return parse(file, options), nil
+func parseZones(file, border []byte, options region.Options) (Parsed, error) {
+	zones, err := region.ParseZones(file, options)
+	if err != nil {
+		return Parsed{}, err
 	}
-	return job{options, limits{maxMemory, maxCPU}}.run(ctx, program, file)
+	within, err := region.Decode(border)
+	if err != nil {
+		return Parsed{}, err
+	}
+	notes, err := zones.CheckPlacement(within)
+	return Parsed{Encoded: zones.Encode(), Notes: append(notes, zones.Notes()...), Zones: zones.Len()}, err
+}
+
+// Parse runs program on the file, on one core and until ctx ends. Zones need border, the stored form of their region.
+// With no program, as when a node shares its process, it parses the file here.
+func Parse(ctx context.Context, program string, file, border []byte, options region.Options) (Parsed, error) {
+	if program == "" {
+		return parse(file, border, options), nil
+	}
+	return job{options, len(border), limits{maxMemory, maxCPU}}.run(ctx, program, io.MultiReader(bytes.NewReader(border), bytes.NewReader(file)))
 }
 
 // The largest files within a region's limits take half of this memory, and a third of this time.
@@ -66,7 +79,9 @@ const (
 // job is what the child is told.
 type job struct {
 	region.Options
-	Limits limits `json:"limits"`
+	// BorderBytes of its input come before the file.
+	BorderBytes int    `json:"border_bytes"`
+	Limits      limits `json:"limits"`
 }
 
 // limits are enforced by the kernel, which ends the child.
@@ -78,13 +93,13 @@ type limits struct {
 // outOfMemory matches what Go's runtime says when the kernel refuses it. The collector does not check for that when it grows its queue, and crashes.
 var outOfMemory = regexp.MustCompile(`out of memory|cannot allocate memory|(?s:^SIGSEGV.*runtime\.\(\*spanQueue\))`)
 
-func (j job) run(ctx context.Context, program string, file []byte) (parsed Parsed, err error) {
+func (j job) run(ctx context.Context, program string, input io.Reader) (parsed Parsed, err error) {
 	argument, err := json.Marshal(j, anyText)
 	if err != nil {
 		return parsed, err
 	}
 	child := exec.CommandContext(ctx, program, Command, string(argument))
-	child.Stdin, child.Env = bytes.NewReader(file), []string{"GOMAXPROCS=1", "GOMEMLIMIT=1GiB"}
+	child.Stdin, child.Env = input, []string{"GOMAXPROCS=1", "GOMEMLIMIT=1GiB"}
 	output, err := child.Output()
 	const remedy = "simplify it, or save the region alone"
 	switch exit, ended := errors.AsType[*exec.ExitError](err); {
@@ -113,9 +128,13 @@ func Serve(argument string, in io.Reader, out io.Writer) error {
 			return err
 		}
 	}
+	border := make([]byte, j.BorderBytes)
+	if _, err := io.ReadFull(in, border); err != nil {
+		return err
+	}
 	file, err := io.ReadAll(in)
 	if err != nil {
 		return err
 	}
-	return json.MarshalWrite(out, parse(file, j.Options), anyText)
+	return json.MarshalWrite(out, parse(file, border, j.Options), anyText)
 }

@@ -21,16 +21,16 @@ func TestAChildParsesAsThisProcessDoesAndEndsWithItsCaller(t *testing.T) {
 	program := labtest.Program(t, "regioncheck")
 	file := []byte(`{"type":"Feature","properties":{"name":"a"},"geometry":{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,1],[0,0]]]}}`)
 	for i, options := range []region.Options{{Where: []string{"name=a"}, Centre: &geo.Point{Lat: 0.25, Lon: 0.75}}, {Where: []string{"name=b"}}} {
-		here, err := upload.Parse(t.Context(), "", file, options)
+		here, err := upload.Parse(t.Context(), "", file, nil, options)
 		require.NoError(t, err)
-		there, err := upload.Parse(t.Context(), program, file, options)
+		there, err := upload.Parse(t.Context(), program, file, nil, options)
 		require.NoError(t, err)
 		assert.Equal(t, string(here.Encoded)+here.Refusal, string(there.Encoded)+there.Refusal)
 		assert.Equal(t, i == 1, there.Refusal != "")
 	}
 	left, leave := context.WithCancel(t.Context())
 	leave()
-	_, err := upload.Parse(left, program, file, region.Options{})
+	_, err := upload.Parse(left, program, file, nil, region.Options{})
 	assert.ErrorIs(t, err, context.Canceled)
 }
 
@@ -51,7 +51,7 @@ func TestACollectorThatCrashesForLackOfMemoryIsARefusal(t *testing.T) {
 		program := filepath.Join(t.TempDir(), "crash")
 		script := "#!/bin/sh\necho 'SIGSEGV: segmentation violation\n\n" + frame + "' >&2\nexit 2\n"
 		require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
-		parsed, err := upload.Parse(t.Context(), program, nil, region.Options{})
+		parsed, err := upload.Parse(t.Context(), program, nil, nil, region.Options{})
 		assert.Equal(t, refused, err == nil, frame)
 		assert.Equal(t, refused, strings.Contains(parsed.Refusal, "of memory"), frame)
 	}

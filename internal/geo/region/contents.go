@@ -3,6 +3,8 @@ package region
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -16,16 +18,24 @@ type contents struct {
 	centres  []geo.Point
 	notes    []string
 	// How many of each have been read.
-	positions, rings, lines, blanks, hidden int
+	positions, rings, points, lines, blanks, hidden int
 }
 
-// collect reads the geometries of the chosen features.
-func collect(features []feature) (*contents, error) {
-	c, layers := new(contents), map[string]bool{}
+// collect reads the geometries of some of the chosen features. layers has those in which the file has had polygons so far.
+func collect(features []feature, layers map[string]bool) (*contents, error) {
+	c := new(contents)
 	for _, f := range features {
-		before := len(c.polygons)
+		before, pointsBefore := len(c.polygons), c.points
 		if err := f.geometry.addTo(c, f.label()); err != nil {
 			return nil, err
+		}
+		if err := f.refuseRings(); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.label(), err)
+		}
+		if c.points > pointsBefore && len(c.polygons) == before { // Beside a polygon, a point is its centre.
+			if err := refuseCircle(f.label(), f.properties); err != nil {
+				return nil, err
+			}
 		}
 		for i := before + 1; i < len(c.polygons); i++ {
 			c.polygons[i].sibling = true
@@ -50,8 +60,17 @@ func collect(features []feature) (*contents, error) {
 	}
 	if c.lines > 0 && len(c.polygons) == 0 {
 		return nil, errors.New("the boundary is a LineString, which has no inside: make it a Polygon, or choose other features")
-	} else if c.lines > 0 {
+	}
+	c.noteCounts()
+	return c, nil
+}
+
+func (c *contents) noteCounts() {
+	if c.lines > 0 {
 		c.notes = append(c.notes, fmt.Sprintf("ignored lines, which have no inside: %d", c.lines))
+	}
+	if c.points > 0 {
+		c.notes = append(c.notes, fmt.Sprintf("ignored points, which have no inside: %d", c.points))
 	}
 	if c.blanks > 0 {
 		c.notes = append(c.notes, fmt.Sprintf("ignored features that have no geometry: %d", c.blanks))
@@ -59,7 +78,16 @@ func collect(features []feature) (*contents, error) {
 	if c.hidden > 0 {
 		c.notes = append(c.notes, fmt.Sprintf("used placemarks that are hidden: %d", c.hidden))
 	}
-	return c, nil
+}
+
+// refuseCircle fails if a point has a radius, which is how drawing tools save a circle. They do not agree on its unit.
+func refuseCircle(point string, values map[string]string) error {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if strings.Contains(strings.ToLower(name), "radius") && !slices.Contains([]string{"", "null", "0"}, values[name]) {
+			return fmt.Errorf("%s is a Point with a %.40q, and circles are not read: make it a Polygon, or leave it out", point, name)
+		}
+	}
+	return nil
 }
 
 // reserve counts positions before they take memory. A ring may count as four more.

@@ -16,6 +16,8 @@ type feature struct {
 	layer    string // the member of a zip or a topology that it is from
 	// wholeLayer says that it stands for a layer that cannot be read. Any condition might match there.
 	wholeLayer bool
+	// oddMember names a member of its collection that may say, in words that are not known, that there are more pages.
+	oddMember string
 	attributes
 }
 
@@ -37,6 +39,20 @@ func (a *attributes) add(name, value string) {
 		a.ambiguous[name] = true
 	}
 	a.properties[name] = value
+}
+
+// refuseRings fails if a property holds a ring, which may be a hole or the border that was meant.
+func (a *attributes) refuseRings() error {
+	var found []string
+	for name, value := range a.properties {
+		if holdsRing(name, value) {
+			found = append(found, name)
+		}
+	}
+	if found == nil {
+		return nil
+	}
+	return fmt.Errorf("the property %.40q has positions, which may be part of the border: move them into the geometry, or remove it", slices.Min(found))
 }
 
 // maxLayerName bounds a name that every feature of its layer has.

@@ -107,7 +107,7 @@ func readJSON(text []byte) (features []feature, err error) {
 		if err := top.checkMembers(); err != nil && (top.Type == "FeatureCollection" || top.Type == "Topology") {
 			return nil, err
 		}
-		members := []*object{&top}
+		members, oddMember := []*object{&top}, ""
 		switch top.Type {
 		case "":
 			return nil, errUntyped
@@ -121,13 +121,14 @@ func readJSON(text []byte) (features []feature, err error) {
 			if err := top.checkWhole(); err != nil {
 				return nil, err
 			}
-			members = top.Features
+			members, oddMember = top.Features, top.oddMember()
 		}
 		for _, member := range members {
 			f, err := cmp.Or(member, &object{Type: "Feature"}).feature(len(features) + 1)
 			if err != nil {
 				return nil, err
 			}
+			f.oddMember = oddMember
 			features = append(features, f)
 		}
 	}
@@ -221,6 +222,14 @@ func (o *object) eachPolygonal(c *contents, name string, add func(g *object, nam
 			}
 		}
 	case "Point", "MultiPoint": // labels and capitals, which exports of a boundary often have
+		c.points++
+		members := map[string]string{}
+		for member, value := range o.otherMembers() {
+			members[member] = typed(value)
+		}
+		if err := refuseCircle(name, members); err != nil {
+			return err
+		}
 	case "LineString", "MultiLineString":
 		c.lines++
 	case "":

@@ -68,6 +68,8 @@ func (e *kmlElement) appendParts(parts [][][]position, c *contents, inDescriptio
 		default:
 			if child.is("LineString") || child.is("Track") {
 				c.lines++
+			} else if child.is("Point") {
+				c.points++
 			}
 			if parts, err = child.appendParts(parts, c, described); err != nil {
 				return nil, err

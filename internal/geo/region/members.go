@@ -43,6 +43,8 @@ func (o *object) checkMembers() error {
 		stray = "arcs"
 	case nested(o.Arcs) && nested(o.Coordinates):
 		return fmt.Errorf(`a %.40s has a border in both "arcs" and "coordinates": keep one`, o.Type)
+	case o.Type != "Feature" && ringLike.Match(o.Properties.Value): // A feature's are tested as those of any format are.
+		stray = "properties"
 	default:
 		return o.checkOtherMembers()
 	}
@@ -53,7 +55,7 @@ func (o *object) checkOtherMembers() error {
 	members := o.otherMembers()
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		if !isHarmlessMember(name, members[name]) {
-			return fmt.Errorf(`a %.40s has the unknown or misspelt member %.40q, which may be part of the border: correct it, remove it, or move it into "properties"`,
+			return fmt.Errorf(`a %.40s has the unknown or misspelt member %.40q, which may be part of the border: correct it, or remove it`,
 				o.Type, name)
 		}
 	}
@@ -152,6 +154,25 @@ func (o *object) signOfPaging(members map[string]jsontext.Value) string {
 		case o.Type != "FeatureCollection" || words == "num": // That alone may be any number.
 		case pageTotal.MatchString(words) && count > 1, itemTotal.MatchString(words) && count > float64(len(o.Features)):
 			return fmt.Sprintf("%.40q of %v, with %d features,", name, count, len(o.Features))
+		}
+	}
+	return ""
+}
+
+// understoodMember matches the names, spelt as for otherPage, of other numbers and flags whose meaning is known.
+var understoodMember = regexp.MustCompile(`^(number(returned|matched)|visible|(schema|format|api)?version|(object|layer|f)?id|year|srid|epsg)$`)
+
+// oddMember returns the name of a collection's member that is true or a count, and whose meaning is not known. In any
+// language, that is how an answer says that it is one page of several.
+func (o *object) oddMember() string {
+	members := o.otherMembers()
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		words, value := notLetters.ReplaceAllString(strings.ToLower(name), ""), typed(members[name])
+		count, _ := strconv.Atoi(value)
+		understood := slices.Contains(descriptive, strings.ToLower(name)) ||
+			understoodMember.MatchString(words) || pageTotal.MatchString(words) || itemTotal.MatchString(words)
+		if !understood && (value == "true" || count > 1) {
+			return name
 		}
 	}
 	return ""

@@ -24,22 +24,37 @@ type Options struct {
 // Parse reads a boundary file as the union of its polygons. Its errors are for
 // the file's author, and name the cause and the place.
 func Parse(data []byte, options Options) (*Region, error) {
+	features, err := readChosen(data, options)
+	if err != nil {
+		return nil, err
+	}
+	return newReading(doubtIsOutside).area(features, options)
+}
+
+func readChosen(data []byte, options Options) ([]feature, error) {
 	features, err := readFile(data)
 	if err != nil {
 		return nil, err
 	}
-	if features, err = choose(features, options); err != nil {
-		return nil, err
-	}
-	return fromFeatures(features, options)
+	return choose(features, options)
 }
 
-func fromFeatures(features []feature, options Options) (*Region, error) {
-	file, err := collect(features)
+// A reading turns one file's features into areas: one for a border, and one for each zone. It has what the file's rules
+// must know across all of them.
+type reading struct {
+	doubt doubtRule
+	// layers are those that have given a polygon.
+	layers map[string]bool
+}
+
+func newReading(doubt doubtRule) *reading { return &reading{doubt: doubt, layers: map[string]bool{}} }
+
+func (in *reading) area(features []feature, options Options) (*Region, error) {
+	file, err := collect(features, in.layers)
 	if err != nil {
 		return nil, err
 	}
-	rings, repairs, err := unite(file.polygons)
+	rings, repairs, err := unite(file.polygons, in.doubt)
 	if err != nil {
 		return nil, err
 	}

@@ -93,10 +93,10 @@ func TestUnionOfRandomTriangles(t *testing.T) {
 				each = append(each, r)
 			}
 		}
-		rings, _, err := unite(polygons)
+		rings, _, err := unite(polygons, doubtIsOutside)
 		require.NoError(t, err)
 		slices.Reverse(polygons)
-		again, _, err := unite(polygons)
+		again, _, err := unite(polygons, doubtIsOutside)
 		require.NoError(t, err)
 		require.Equal(t, canonical(rings), canonical(again))
 

@@ -9,9 +9,17 @@ import (
 	"regioncheck/internal/geo"
 )
 
-// Where rings cross, programs disagree on what is inside. Such an area is always left out, so a repair
-// never enlarges a region. A file is refused unless all of them together are tiny.
+// Where rings cross, programs disagree on what is inside. A file is refused unless all such areas together are tiny.
 const maxRepairedShare = 0.001
+
+// A doubtRule says on which side such an area is put. It is always the side on which fewer subjects pass, so a repair
+// never enlarges a border or shrinks a zone. Its text is for notes.
+type doubtRule string
+
+const (
+	doubtIsOutside doubtRule = "leaving out"
+	doubtIsInside  doubtRule = "taking in"
+)
 
 // flaw is an area that may or may not have been meant as inside.
 type flaw struct {
@@ -25,10 +33,15 @@ const (
 	holeStrays  = "at %v a hole lies outside the outer ring or in another hole, or outer rings overlap"
 )
 
-func once(winding int) bool { return winding == 1 }
+func once(winding int) bool  { return winding == 1 }
+func atAll(winding int) bool { return winding != 0 }
 
-// resolve returns the outline of what is surely inside a polygon.
+// resolve returns the outline of a polygon.
 func (o *overlay) resolve(p polygon) (all []ring, err error) {
+	inside, inHole := once, atAll
+	if o.doubt == doubtIsInside {
+		inside, inHole = atAll, once
+	}
 	for i, r := range slices.Concat(p.outers, p.holes) {
 		if r = r.corners(); r == nil {
 			continue
@@ -41,10 +54,10 @@ func (o *overlay) resolve(p polygon) (all []ring, err error) {
 			return nil, err
 		}
 		if i < len(p.outers) {
-			all = append(all, outline(paths, once)...)
+			all = append(all, outline(paths, inside)...)
 			continue
 		}
-		for _, hole := range outline(paths, func(winding int) bool { return winding != 0 }) {
+		for _, hole := range outline(paths, inHole) {
 			all = append(all, hole.reversed())
 		}
 	}
@@ -52,7 +65,7 @@ func (o *overlay) resolve(p polygon) (all []ring, err error) {
 		return all, nil
 	}
 	paths, err := o.arrangeNoting(all, p.name, holeStrays)
-	return outline(paths, once), err
+	return outline(paths, inside), err
 }
 
 // arrangeNoting arranges rings that should wind at most once around any place, and notes where they do not.
@@ -65,7 +78,7 @@ func (o *overlay) arrangeNoting(rings []ring, polygon, cause string) ([]stretch,
 }
 
 // weigh refuses flaws that are not tiny beside the region, and otherwise describes their repair.
-func weigh(flaws []flaw, region []ring) ([]string, error) {
+func weigh(flaws []flaw, region []ring, doubt doubtRule) ([]string, error) {
 	if len(flaws) == 0 {
 		return nil, nil
 	}
@@ -81,7 +94,7 @@ func weigh(flaws []flaw, region []ring) ([]string, error) {
 	if flawed > maxRepairedShare*whole {
 		return nil, fmt.Errorf("%s; %.3g km² is in doubt, which is too much to repair", cause, flawed)
 	}
-	return []string{fmt.Sprintf("repaired by leaving out %.3g km² that is in doubt; flaws: %d; the largest is in %s", flawed, len(flaws), cause)}, nil
+	return []string{fmt.Sprintf("repaired by %s %.3g km² that is in doubt; flaws: %d; the largest is in %s", doubt, flawed, len(flaws), cause)}, nil
 }
 
 // km2 is the ring's area on the globe, positive if it winds anticlockwise. It is close enough for weighing flaws.

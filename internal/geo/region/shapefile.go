@@ -141,7 +141,8 @@ func (r shapeRecord) addTo(c *contents, name string) error {
 	case 0:
 		c.blanks++
 		return nil
-	case 1, 11, 21, 8, 18, 28: // points
+	case 1, 11, 21, 8, 18, 28:
+		c.points++
 		return nil
 	default:
 		return fmt.Errorf("%s is a MultiPatch, or a shape of an unknown type: export it as a polygon", name)

@@ -39,7 +39,9 @@ func readTopology(top *object) (features []feature, err error) {
 			for _, p := range arc {
 				if p.complete() { // others are refused if they are used
 					x, y = x+*p[0], y+*p[1]
-					*p[0], *p[1] = x*(*t.Scale[0])+*t.Translate[0], y*(*t.Scale[1])+*t.Translate[1]
+					// The conversions keep a processor from fusing the product with the sum, which would change the hash.
+					*p[0] = float64(x*(*t.Scale[0])) + *t.Translate[0]
+					*p[1] = float64(y*(*t.Scale[1])) + *t.Translate[1]
 				}
 			}
 		}

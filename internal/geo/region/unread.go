@@ -9,11 +9,27 @@ import (
 // list names as a description, or what is plain text, and refuses the rest. These tests of text serve every format.
 
 // ringLike finds a ring in a description: by the name of its list, as three positions in a row, which may be lists or
-// objects, or as WKT. Two positions are a bounding box.
+// objects or have points of the compass, or as WKT. Two positions are a bounding box.
 var ringLike = regexp.MustCompile(`(?i)"(?:coordinates|arcs|rings|holes|interiors)"\s*:\s*(?:\[\s*[\[{]|[\["](?:[\s,"]*[-+]?\.?\d[-+\d.e]*[\s,"]){5})` +
 	`|(?:\{[^{}]*"(?:lat|latitude|y)"\s*:\s*"?[-\d][^{}]*\}[\s,]*){3}` +
 	`|(?:\[[-+\d.e\s"]+,[-+\d.e\s",]+\]\s*,\s*){2}\[\s*"?[-\d]` +
-	`|POLYGON[ZM\s]*\(\s*\(`)
+	`|POLYGON[ZM\s]*\(\s*\(` +
+	`|(?:(?:\b[NS] ?` + angle + `[,/ ]*[EW] ?` + angle + `|\b` + angle + `[NS][,/ ]*` + angle + `[EW]\b)\D{0,12}?){3}`)
+
+// angle is degrees, perhaps with minutes and seconds.
+const angle = `\d[\d.°º'"′″\\ ]*`
+
+// holdsRing is ringLike for a property. Nearly all are too short or too plain to need the search.
+func holdsRing(name, value string) bool {
+	const shortest = len("4,4 6,4 6,6")
+	if len(value) < shortest || !strings.ContainsAny(value, "0123456789") || !strings.ContainsAny(value, ", ") {
+		return false
+	}
+	if value[0] != '[' && value[0] != '{' {
+		value = `"` + value + `"`
+	}
+	return ringLike.MatchString(`"` + name + `":` + value)
+}
 
 // numbersInARow finds more numbers than a bounding box with heights has, with no word between them. A closed ring has eight.
 var numbersInARow = regexp.MustCompile(`(?:[-+]?\d+(?:\.\d+)?[\s,;|"()\[\]]+){6}[-+]?\d`)

@@ -126,3 +126,41 @@ func TestAHiddenPlacemarkThatIsUsedIsNoted(t *testing.T) {
 	hidden := strings.Replace(kmlSquare, "</Placemark>", "<visibility>0</visibility></Placemark>", 1)
 	assert.Contains(t, mustParse(t, hidden).Notes(), "used placemarks that are hidden: 1")
 }
+
+func TestAPointWithARadiusIsRefusedAndAnyOtherIsNoted(t *testing.T) {
+	const point = `{"type":"Point","coordinates":[50,50]}`
+	border := featureOf(`{"name":"border"}`, polygonOf(square))
+	for _, circle := range []string{
+		featureOf(`{"radius":500}`, point),
+		featureOf(`{"subType":"Circle","Radius_km":"0.5"}`, point),
+		featureOf(`{"radius":500}`, `{"type":"GeometryCollection","geometries":[`+point+`]}`),
+		featureOf(`{}`, `{"type":"Point","coordinates":[50,50],"radius":500}`),
+	} {
+		file := []byte(collectionOf(border, circle))
+		_, err := Parse(file, Options{})
+		assert.ErrorContains(t, err, "feature 2 is a Point with a", circle)
+		_, err = Parse(file, Options{Where: []string{"name=border"}})
+		assert.NoError(t, err, circle)
+	}
+	labelled := collectionOf(featureOf(`{"radius":500}`, polygonOf(square)), featureOf(`{"radius":null}`, point))
+	assert.Contains(t, mustParse(t, labelled).notes, "ignored points, which have no inside: 1")
+}
+
+func TestARingAmongPropertiesOrInADescriptionIsRefused(t *testing.T) {
+	border := polygonOf(square)
+	for _, file := range []string{
+		featureOf(`{"holes":[`+hole+`]}`, border),
+		featureOf(`{"except":`+polygonOf(hole)+`}`, border),
+		featureOf(`{"wkt":"POLYGON ((4 4, 6 4, 6 6, 4 4))"}`, border),
+		featureOf(`{"holes":"4,4 6,4 6,6 4,4"}`, border),
+		featureOf(`{}`, `{"properties":{"holes":[`+hole+`]},`+border[1:]),
+		`{"properties":{"holes":[` + hole + `]},` + collectionOf(border)[1:],
+		`{"metadata":{"except":"N4 E4 to N4 E6 to N6 E6"},` + border[1:],
+		`{"description":"less 4°30'N 4°E, 4°30'N 6°E, 6°N 6°E",` + border[1:],
+		strings.Replace(kmlSquare, "</SchemaData>", `<SimpleData name="less">POLYGON ((1 1, 2 1, 2 2, 1 1))</SimpleData></SchemaData>`, 1),
+	} {
+		_, err := Parse([]byte(file), Options{})
+		assert.ErrorContains(t, err, "part of", file)
+	}
+	mustParse(t, featureOf(`{"bbox":[[0,0],[10,10]],"seat":"5°30'N 5°E","wards":[1,2,3,4,5,6,7,8],"updated":"2020-01-02 03:04:05"}`, border))
+}

@@ -19,7 +19,7 @@ const zonesFormat = 0x81
 
 // Zones is one version of a region's exclusion zones, which may overlap. It never changes, so it is safe for concurrent use.
 type Zones struct {
-	// names are sorted, and areas has an entry for each.
+	// names are sorted within each file that they came from, and areas has an entry for each.
 	names []string
 	areas []*Region
 	union *Region
@@ -28,11 +28,8 @@ type Zones struct {
 
 // ParseZones reads a boundary file as zones. The features that have the same value of the property options.NameBy make one zone.
 func ParseZones(data []byte, options Options) (*Zones, error) {
-	features, err := readFile(data)
+	features, err := readChosen(data, options)
 	if err != nil {
-		return nil, err
-	}
-	if features, err = choose(features, options); err != nil {
 		return nil, err
 	}
 	byName, err := groupByName(features, composed(options.NameBy))
@@ -40,9 +37,9 @@ func ParseZones(data []byte, options Options) (*Zones, error) {
 		return nil, err
 	}
 	z := &Zones{names: slices.Sorted(maps.Keys(byName))}
-	points := 0
+	in, points := newReading(doubtIsInside), 0
 	for _, name := range z.names {
-		area, err := fromFeatures(byName[name], Options{})
+		area, err := in.area(byName[name], Options{})
 		if err != nil {
 			return nil, fmt.Errorf("the zone %q: %w", name, err)
 		}
@@ -61,6 +58,8 @@ func groupByName(features []feature, property string) (map[string][]feature, err
 		switch name := f.properties[property]; {
 		case f.wholeLayer:
 			return nil, f.geometry.addTo(new(contents), f.label())
+		case f.oddMember != "": // A border that lacks a page confirms too few, but zones that lack one clear too many.
+			return nil, fmt.Errorf("the file has the unknown member %.40q, which may say that it is only part of a download: if it has every zone, remove that member", f.oddMember)
 		case name == "", f.ambiguous[property]:
 			return nil, fmt.Errorf("%s needs one value of the property %.80q to name its zone: choose another with --name-by", f.label(), property)
 		case len(name) > api.MaxZoneNameBytes, !utf8.ValidString(name):
@@ -95,6 +94,26 @@ func (z *Zones) Encode() []byte {
 		b = codec.AppendBytes(codec.AppendBytes(b, name), z.areas[i].Encode())
 	}
 	return b
+}
+
+// JoinZones returns the stored form of the zones of two stored forms, which may have at most api.MaxZones together.
+// It decodes no geometry.
+func JoinZones(first, second []byte) ([]byte, error) {
+	var entries []byte
+	total := 0
+	for _, encoded := range [...][]byte{first, second} {
+		in := codec.NewReader(encoded)
+		in.Require(in.Below(256) == zonesFormat)
+		for range readCount(&in, 1, api.MaxZones-total) {
+			name := in.Bytes()
+			entries = codec.AppendBytes(codec.AppendBytes(entries, name), in.Bytes())
+			total++
+		}
+		if err := in.Close(); err != nil {
+			return nil, fmt.Errorf("stored zones: %w", err)
+		}
+	}
+	return append(binary.AppendUvarint([]byte{zonesFormat}, uint64(total)), entries...), nil
 }
 
 // IsZones tells the stored form of zones from that of a region.

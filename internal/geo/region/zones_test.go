@@ -1,6 +1,7 @@
 package region_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -52,4 +53,78 @@ func FuzzDecodeZones(f *testing.F) {
 			assert.Equal(t, zones.At(geo.Point{Lat: 1, Lon: 1}), again.At(geo.Point{Lat: 1, Lon: 1}))
 		}
 	})
+}
+
+func zonesOf(t *testing.T, rings ...string) *region.Zones {
+	t.Helper()
+	var file strings.Builder
+	for i, ring := range rings {
+		fmt.Fprintf(&file, `{"type":"Feature","properties":{"name":"z%d"},"geometry":{"type":"Polygon","coordinates":[%s]}}`, i, ring)
+	}
+	zones, err := region.ParseZones([]byte(file.String()), region.Options{NameBy: "name"})
+	require.NoError(t, err)
+	return zones
+}
+
+func boxAt(lon, lat, size float64) string {
+	return fmt.Sprintf("[[%[1]v,%[2]v],[%[3]v,%[2]v],[%[3]v,%[4]v],[%[1]v,%[4]v],[%[1]v,%[2]v]]", lon, lat, lon+size, lat+size)
+}
+
+func TestAnAreaInDoubtIsInsideItsZone(t *testing.T) {
+	const twiceAround = `[[0,4.9],[5.1,4.9],[5.1,5.1],[4.9,5.1],[4.9,0],[10,0],[10,10],[0,10],[0,4.9]]`
+	for name, rings := range map[string]string{
+		"the outer ring goes twice around it": twiceAround,
+		"a hole goes twice around it":         boxAt(-10, -10, 30) + "," + twiceAround,
+		"two holes overlap":                   boxAt(0, 0, 10) + "," + boxAt(4.1, 4.1, 1) + "," + boxAt(4.9, 4.9, 1),
+		"a hole is outside":                   boxAt(6, 6, 10) + "," + boxAt(4.9, 4.9, 0.2),
+	} {
+		zones := zonesOf(t, rings)
+		assert.Equal(t, "z0", zones.At(geo.Point{Lat: 5, Lon: 5}), name)
+		assert.Contains(t, zones.Notes()[0], "repaired by taking in", name)
+	}
+}
+
+func TestZonesInSeveralLayersNeedOneChosen(t *testing.T) {
+	file := []byte(`{"type":"Topology","arcs":[` + boxAt(0, 0, 9) + `,` + boxAt(1, 1, 1) + `],"objects":{
+		"outline":{"type":"Polygon","arcs":[[0]],"properties":{"name":"State"}},
+		"tribal":{"type":"Polygon","arcs":[[1]],"properties":{"name":"Land"}}}}`)
+	_, err := region.ParseZones(file, region.Options{NameBy: "name"})
+	require.ErrorContains(t, err, "several layers")
+	zones, err := region.ParseZones(file, region.Options{NameBy: "name", Layer: "tribal"})
+	require.NoError(t, err)
+	assert.Equal(t, 1, zones.Len())
+}
+
+func TestZonesThatMayBeOnePageOfSeveralAreRefused(t *testing.T) {
+	parse := func(members string) error {
+		_, err := region.ParseZones([]byte("{"+members+","+zonesFile[1:]), region.Options{NameBy: "name"})
+		return err
+	}
+	for _, members := range []string{`"hay_mas":true`, `"pagina":1,"paginas":2`, `"総数":"40"`} {
+		assert.ErrorContains(t, parse(members), "part of a download", members)
+	}
+	for _, members := range []string{`"hay_mas":false,"paginas":1`, `"totalFeatures":3,"numberMatched":3,"numberReturned":3`, `"version":2,"name":"2024"`} {
+		assert.NoError(t, parse(members), members)
+	}
+}
+
+func TestZonesThatCannotBeMeantForTheRegionAreRefused(t *testing.T) {
+	state, err := region.Parse([]byte(`{"type":"Polygon","coordinates":[`+boxAt(-80, 37, 4)+`]}`), region.Options{})
+	require.NoError(t, err)
+	inside, neighbour := boxAt(-79, 38, 1), boxAt(-90, 38, 1)
+	for _, c := range []struct {
+		rings []string
+		says  string
+	}{
+		{[]string{inside}, "[] <nil>"},
+		{[]string{boxAt(-80.9, 36.1, 1)}, "[] <nil>"},
+		{[]string{boxAt(-100, 20, 40)}, "[] <nil>"},
+		{[]string{inside, neighbour}, `[zones that are outside the region: 1, such as "z1"] <nil>`},
+		{[]string{neighbour}, "no zone is in the region"},
+		{[]string{inside, boxAt(78, 38, 1)}, "another sign"},
+		{[]string{inside, boxAt(-79, -39, 1)}, "another sign"},
+		{[]string{inside, boxAt(38, -79, 1)}, "swapped"},
+	} {
+		assert.Contains(t, fmt.Sprint(zonesOf(t, c.rings...).CheckPlacement(state)), c.says, c.rings)
+	}
 }

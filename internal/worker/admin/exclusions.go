@@ -70,25 +70,43 @@ func (s *service) putExclusionZones(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := s.parseBody(r, region.Options{Where: query["where"], Layer: query.Get("layer"), NameBy: cmp.Or(query.Get("name_by"), "name")})
+	border, err := s.currentBorder(r)
 	if err != nil {
 		return nil, err
 	}
-	return changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
+	parsed, err := s.parseBody(r, border, region.Options{Where: query["where"], Layer: query.Get("layer"), NameBy: cmp.Or(query.Get("name_by"), "name")})
+	if err != nil {
+		return nil, err
+	}
+	stored, err := changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
 		versions, err := s.Catalog.ZoneVersions(r.Context(), id+"/")
 		if err != nil {
 			return nil, err
 		}
-		version, added, err := catalog.PutZones(tx, id, parsed.Encoded, parsed.Zones)
-		if added {
-			versions = append(versions, version)
-		}
-		stored := api.ZoneLayer{Region: r.PathValue("name"), Tenant: r.Tenant, Hash: version.Hash, Count: parsed.Zones, Versions: versions, Notes: parsed.Notes}
-		if shared, _ := catalog.ZonesFor(tx.Snapshot(), "", stored.Region); shared.Hash != "" && r.Tenant != "" {
-			stored.Notes = append([]string{"these take the place of the zones that the operator shares"}, stored.Notes...)
-		}
-		return stored, err
+		inUse, added, err := catalog.PutZones(tx, id, parsed.Encoded, parsed.Zones)
+		return api.ZoneLayer{
+			Region: r.PathValue("name"), Tenant: r.Tenant, Hash: inUse.Hash, Count: inUse.Count,
+			Versions: append(versions, added...), Notes: parsed.Notes,
+		}, err
 	})
+	if err == nil && r.Tenant == "" {
+		// This only shortens tenants' retry-later. Every coordinator tries again, and logs a failure.
+		_ = s.Catalog.JoinZones(r.Context())
+	}
+	return stored, err
+}
+
+// currentBorder returns the stored form of the request's region.
+func (s *service) currentBorder(r *web.Request) ([]byte, error) {
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	entry, exists := catalog.RegionFor(snapshot, r.Tenant, r.PathValue("name"))
+	if !exists {
+		return nil, catalog.NoRegion(r.PathValue("name"))
+	}
+	return s.Catalog.EncodedShape(r.Context(), entry.Current())
 }
 
 func removeExclusionZones(r *web.Request) (any, error) {

@@ -164,10 +164,10 @@ func (s *service) parseUpload(r *web.Request) (*upload.Parsed, error) {
 		}
 		options.Centre = &centre
 	}
-	return s.parseBody(r, options)
+	return s.parseBody(r, nil, options)
 }
 
-func (s *service) parseBody(r *web.Request, options region.Options) (*upload.Parsed, error) {
+func (s *service) parseBody(r *web.Request, border []byte, options region.Options) (*upload.Parsed, error) {
 	body, err := r.ReadBody(region.MaxBytes)
 	if err != nil {
 		return nil, err
@@ -180,7 +180,7 @@ func (s *service) parseBody(r *web.Request, options region.Options) (*upload.Par
 		defer parsing.Release(1)
 		limited, cancel := context.WithTimeout(ctx, parseTimeout)
 		defer cancel()
-		if parsed, err = upload.Parse(limited, s.Program, body, options); err != nil && ctx.Err() == nil {
+		if parsed, err = upload.Parse(limited, s.Program, body, border, options); err != nil && ctx.Err() == nil {
 			s.Log.Warn("cannot parse an upload", "error", err)
 			err = web.Unavailable("this coordinator could not parse the file: its log says why")
 		}
