@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -139,13 +140,20 @@ func replicasToForce(cmd *cobra.Command, replicas *ledger.Client) ([]ledger.Memb
 	}
 }
 
-// stuckAmong refuses while any replica has a leader, even one that is out of reach from here. The ledger would
-// go on returning verdicts, which the force would set aside at the next election.
+// stuckAmong refuses while any replica has a leader, even one that is out of reach from here. The replicas would refuse
+// the force too, but a run without --accept-loss does not ask them.
 func stuckAmong(members []ledger.Member) ([]ledger.Member, error) {
 	members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.Excluded })
-	stuck := slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return len(m.Waiting) == 0 && !m.Damaged })
+	stuck := slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return !m.Stuck() })
 	if led := slices.IndexFunc(members, func(m ledger.Member) bool { return m.Leads || m.Led }); led >= 0 && len(stuck) > 0 {
 		return nil, fmt.Errorf("nothing was changed: %s has a leader, so the ledger works, and %s catches up once it can reach that leader", members[led].Name, stuck[0].Name)
+	}
+	for i := range stuck { // A replica does not wait for a peer that answered it and has died since.
+		for _, peer := range members {
+			if !peer.Up && !peer.Learner && !slices.Contains(stuck[i].Waiting, peer.Name) {
+				stuck[i].Waiting = append(stuck[i].Waiting, peer.Name)
+			}
+		}
 	}
 	return stuck, nil
 }
@@ -161,7 +169,8 @@ has been rolled back, so it waits for the others. Verdicts and catalog changes t
 replicas hold are lost. Verdicts that no replica or coordinator knows to be committed are set aside, and
 never signed: if there are any, every coordinator must run or be given up by name. Every erasure on the
 list of a replica that answers is applied. Open challenges expire and each tenant's sequence numbers
-jump, so that nothing is given twice. Without --accept-loss, this only says who is waiting for whom.`,
+jump, so that nothing is given twice. A majority of the replicas must answer, and none may have a leader.
+The command succeeds once they have elected one. Without --accept-loss, this only says who is waiting for whom.`,
 		Example: "  regioncheck replica force --credentials /var/lib/regioncheck-ledger --accept-loss",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -183,6 +192,9 @@ jump, so that nothing is given twice. Without --accept-loss, this only says who 
 			if m.Damaged {
 				missing = append(missing, "the damaged part of its log")
 			}
+			if m.HalfForced {
+				missing = append(missing, "the coordinators' word on an unfinished force")
+			}
 			lines = append(lines, fmt.Sprintf("%s (%d verdicts on its disk) %s %s.", m.Name, m.Verdicts, state, strings.Join(missing, ", ")))
 		}
 		if accept && len(names) > 0 {
@@ -201,9 +213,9 @@ jump, so that nothing is given twice. Without --accept-loss, this only says who 
 }
 
 func force(ctx context.Context, replicas *ledger.Client, names []string, without givenUp) error {
-	unheard, err := replicas.AwaitCoordinators(ctx)
-	if err := cmp.Or(err, without.check(unheard, "run this again")); err != nil {
-		return err
+	err := replicas.ForceRecovery(ctx, names, without)
+	if unheard, ok := errors.AsType[ledger.UnheardError](err); ok {
+		return cmp.Or(without.check(unheard, "run this again"), err)
 	}
-	return replicas.ForceRecovery(ctx, names...)
+	return err
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"log/slog"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/wire"
@@ -88,6 +91,20 @@ func TestAForceWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
 		b.coordinator(b.disk)
 		require.NoError(t, b.force())
 		require.True(t, b.hasTheVerdict())
+	})
+	simtest.Run(t, "whose marks are not damaged", func(t *testing.T) {
+		b := newBlackout(t, false)
+		marks, err := disklog.ReadFile(b.disk, "/"+ledger.MarksFile)
+		require.NoError(t, err)
+		byWrites := func(a, b []byte) int { return bytes.Compare(a[4:12], b[4:12]) }
+		newest := slices.MaxFunc(slices.Collect(slices.Chunk(marks, len(marks)/2)), byWrites)
+		newest[20] ^= 1
+		require.NoError(t, disklog.WriteFile(b.disk, "/"+ledger.MarksFile, marks))
+		for range 2 { // The first run writes over the damage.
+			_, stop := b.coordinator(b.disk)
+			require.ErrorContains(t, b.force(), "--without-coordinator c1")
+			stop()
+		}
 	})
 	simtest.Run(t, "or is given up", func(t *testing.T) {
 		b := newBlackout(t, false)

@@ -71,7 +71,7 @@ func testForceRecovery(t *testing.T) {
 	restarted.Start()
 	awaitProblem(cluster, restarted, "waiting to hear from "+dead.Name)
 	operator := cluster.NewClient(identity.Ledger)
-	cluster.Await(func() error { return operator.ForceRecovery(patient(t), restarted.Name) })
+	cluster.Await(func() error { return operator.ForceRecovery(patient(t), []string{restarted.Name}, nil) })
 	l.check()
 }
 

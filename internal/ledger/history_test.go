@@ -108,9 +108,7 @@ func forcedLoss(t *testing.T, meanwhile func(*ledgertest.Cluster)) (cluster *led
 	for _, n := range []*ledgertest.Node{a, b} {
 		awaitProblem(cluster, n, "waiting to hear from "+c.Name)
 	}
-	for _, n := range []*ledgertest.Node{a, b} {
-		cluster.Await(func() error { return operator.ForceRecovery(patient(t), n.Name) })
-	}
+	cluster.Await(func() error { return operator.ForceRecovery(patient(t), []string{a.Name, b.Name}, nil) })
 	cluster.AwaitReady()
 	return cluster, a, b, c
 }
@@ -314,7 +312,9 @@ func testReturnerThatAForceLostNothingOfJoinsUnaided(t *testing.T) {
 	ledgertest.PowerCut(100, dead, restarted)
 	restarted.Start()
 	awaitProblem(cluster, restarted, "waiting to hear from "+dead.Name)
-	cluster.Await(func() error { return cluster.NewClient(identity.Ledger).ForceRecovery(patient(t), restarted.Name) })
+	cluster.Await(func() error {
+		return cluster.NewClient(identity.Ledger).ForceRecovery(patient(t), []string{restarted.Name}, nil)
+	})
 	_, err := c.Head(patient(t), "north")
 	require.NoError(t, err)
 	require.Equal(t, saved, save(t, c, p))
@@ -374,9 +374,7 @@ func testDamageWithNoGoodCopyStopsTheLedgerUntilItIsForced(t *testing.T) {
 		awaitProblem(cluster, n, "no replica has supplied a copy")
 	}
 	operator := cluster.NewClient(identity.Ledger)
-	for _, n := range damaged {
-		require.NoError(t, operator.ForceRecovery(patient(t), n.Name))
-	}
+	require.NoError(t, operator.ForceRecovery(patient(t), []string{damaged[0].Name, damaged[1].Name}, nil))
 	require.Equal(t, []ledger.Saved{kept}, audit(t, c))
 }
 
@@ -535,9 +533,9 @@ func testBackupGoesOnAfterItsUnconfirmedEntriesAreReplaced(t *testing.T) {
 		n.Start()
 		awaitProblem(cluster, n, "waiting to hear")
 	}
-	for _, n := range followers {
-		cluster.Await(func() error { return operator.ForceRecovery(patient(t), n.Name) })
-	}
+	cluster.Await(func() error {
+		return operator.ForceRecovery(patient(t), []string{followers[0].Name, followers[1].Name}, nil)
+	})
 	_, err := c.Head(patient(t), "north")
 	require.NoError(t, err)
 	for range 2 {

@@ -83,6 +83,10 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 	} else if foreign != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w: put this coordinator's own file back", path, foreign), k.file.Close())
 	}
+	if k.file.MayBeOld() {
+		log.Error("the high-water mark is damaged; this coordinator cannot vouch for what it has returned until the ledger has answered it", "file", path)
+		c.memory.disown()
+	}
 	k.promises = notefile.Mending{Disk: disk, Path: disk.PathJoin(disk.PathDir(path), PromisesFile), Version: marksVersion, Log: log}
 	if err := k.promises.Open(k.barrier.readNote); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", errors.Join(err, k.file.Close()))

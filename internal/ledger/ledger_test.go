@@ -255,7 +255,7 @@ func testLimitsAndRights(t *testing.T) {
 	_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: ""}}})
 	require.ErrorIs(t, err, ledger.ErrInvalid)
 
-	require.ErrorIs(t, c.ForceRecovery(patient(t), "ledger-1"), ledger.ErrInvalid)
+	require.ErrorIs(t, c.ForceRecovery(patient(t), []string{"ledger-1"}, nil), ledger.ErrInvalid)
 	_, err = c.Entries(patient(t), "ledger-1", 1)
 	require.ErrorIs(t, err, ledger.ErrInvalid)
 	_, err = cluster.NewClient(identity.Ledger).Save(patient(t), proposal(c, "north", "ann"))

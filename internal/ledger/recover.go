@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -66,53 +65,4 @@ func (c *Client) AwaitMarks(ctx context.Context) (Status, error) {
 			return status, err
 		}
 	}
-}
-
-// AwaitCoordinators names those that may have returned verdicts which a force would set aside, once the ones that run have
-// had the time to tell their marks.
-func (c *Client) AwaitCoordinators(ctx context.Context) ([]string, error) {
-	for began := time.Now(); ; {
-		status, err := c.AwaitStatus(ctx)
-		var unheard []string
-		for _, m := range status.Members {
-			if m.InDoubt && !m.Excluded {
-				unheard = append(unheard, m.Unheard...)
-			}
-		}
-		if err != nil || len(unheard) == 0 || time.Since(began) > marksTimeout {
-			return slices.Compact(slices.Sorted(slices.Values(unheard))), err
-		}
-		if err := sleep.For(ctx, tellEvery); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// ForceRecovery makes the named replicas take part without waiting for the peers that do not answer,
-// and begins a new history. What only those peers hold is lost, and what is not known to be committed is set
-// aside. First each replica that answers is given the others' lists of erasures. It needs a replica's identity.
-func (c *Client) ForceRecovery(ctx context.Context, names ...string) error {
-	silent := func(m Member) bool { return !m.Up && slices.Contains(names, m.Name) }
-	status, err := c.AwaitMarks(ctx)
-	if err == nil && slices.ContainsFunc(status.Members, silent) {
-		status, err = c.statusWithin(ctx, answerTimeout)
-	}
-	if err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(status.Members, silent); i >= 0 { // It would serve without the others' erasures.
-		return fmt.Errorf("%s does not answer", status.Members[i].Name)
-	}
-	up := slices.DeleteFunc(status.Members, func(m Member) bool { return !m.Up })
-	for _, from := range up {
-		if err := c.spreadErasures(ctx, from.Name, up); err != nil {
-			return fmt.Errorf("pass on the list of erasures of %s: %w", from.Name, err)
-		}
-	}
-	for _, name := range names {
-		if _, err := c.callOne(ctx, name, rpc.KindForce, nil); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	return nil
 }

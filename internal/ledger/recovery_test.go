@@ -34,8 +34,7 @@ func force(t *testing.T, cluster *ledgertest.Cluster, survivor, emptied *ledgert
 	emptied.Start()
 	operator := cluster.NewClient(identity.Ledger)
 	awaitProblem(cluster, emptied, "waiting to hear")
-	cluster.Await(func() error { return operator.ForceRecovery(patient(t), emptied.Name) })
-	cluster.Await(func() error { return operator.ForceRecovery(patient(t), survivor.Name) })
+	cluster.Await(func() error { return operator.ForceRecovery(patient(t), []string{emptied.Name, survivor.Name}, nil) })
 	cluster.AwaitReady()
 }
 
@@ -227,7 +226,7 @@ func testAForceDoesNotTakeADamagedListForAnEmptyOne(t *testing.T) {
 	operator := cluster.NewClient(identity.Ledger)
 	for _, path := range []string{"/" + store.NoteFile, "/" + store.NoteFile + ".1.aside"} {
 		awaitProblem(cluster, leader, "waiting to hear from")
-		require.ErrorContains(t, operator.ForceRecovery(patient(t), behind.Name, leader.Name), path+": it is damaged")
+		require.ErrorContains(t, operator.ForceRecovery(patient(t), []string{behind.Name, leader.Name}, nil), path+": it is damaged")
 		require.NoError(t, leader.Credentials.Remove(path))
 		require.NoError(t, whole.Write(leader.Credentials, "/"+store.NoteFile))
 	}
@@ -331,7 +330,7 @@ func testABackupAndAForceWaitForASurvivorThatIsSlowToAnswer(t *testing.T) {
 		n.Kill()
 	}
 	survivor.Hide(true)
-	err = operator.ForceRecovery(patient(t), survivor.Name)
+	err = operator.ForceRecovery(patient(t), []string{survivor.Name}, nil)
 	require.ErrorContains(t, err, "does not answer", "it has not been given the others' erasures")
 
 	time.AfterFunc(time.Second, func() { survivor.Hide(false) })
@@ -354,5 +353,5 @@ func TestAForceWaitsForANamedReplicaThatIsSlowerThanAnother(t *testing.T) {
 		return err == nil && status.Members[1].Up && status.Members[2].Up
 	}, ledgertest.Patience, 10*time.Millisecond)
 	slow.Delay(300 * time.Millisecond)
-	require.NoError(t, operator.ForceRecovery(patient(t), slow.Name))
+	require.NoError(t, operator.ForceRecovery(patient(t), []string{slow.Name}, nil))
 }

@@ -83,6 +83,17 @@ func (m *memory) noteLocked(mark entry.Mark, had []entry.Mark) {
 	m.unchecked = slices.DeleteFunc(m.unchecked, func(other entry.Mark) bool { return slices.Contains(had, other) })
 }
 
+// disown keeps the latest of the client's own marks as if it were another's. The ledger must still have it, but it
+// no longer bounds what the client has returned.
+func (m *memory) disown() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.seen.Index > 0 {
+		m.unchecked = append(m.unchecked, m.seen)
+	}
+	m.seen, m.own = entry.Mark{}, nil
+}
+
 // Mark names the latest commit that this client knows of, for another's Require. It is nil if there is none.
 func (c *Client) Mark() []byte {
 	marks, _ := c.memory.recall()

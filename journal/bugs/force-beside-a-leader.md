@@ -8,6 +8,6 @@
 
 **Fix.** Each replica's status says whether it has a leader, and the command refuses while any does. A first fix made a linearizable read instead, which missed a leader that is out of the operator's reach.
 
-**Cost.** A force waits for a leader that has just lost its majority to lapse, and a refusal takes 6 s. The status has one more optional field, which a follower of 0.5.0 leaves out. The guard is in the command, so it misses a leader that is elected just after it looks, or that no replica within its reach follows.
+**Cost.** A force waits for a leader that has just lost its majority to lapse, and a refusal takes 6 s. The status has one more optional field, which a follower of 0.5.0 leaves out. The guard was only in the command, until [the replicas took it over](k8-force-beside-a-leader.md).
 
 **Test.** `TestOnlyALedgerThatHasStoppedIsForced`, and the tester's script on a cluster.

@@ -2,41 +2,185 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"regioncheck/internal/ledger/entry"
 )
 
-// Force makes a waiting replica go on without the peers that have not answered, and without
-// what it cannot read of its own log. What only they hold is lost, so it begins a new history.
-func (n *Node) Force(now time.Time) error {
-	r, silent := &n.recovery, n.silent()
-	switch answered := slices.DeleteFunc(n.known.Voters(), func(name string) bool { return slices.Contains(silent, name) }); {
-	case r.diverged || len(n.Waiting()) == 0 && n.gap == nil:
-		return nil
-	case n.known.Version == 0:
-		return errors.New("no replica that answers has any data: start all the founders, or restore a backup")
-	case len(answered) < n.known.Quorum():
-		return errors.New("fewer than a majority of the replicas answer: start more of them, or restore a backup")
+// A force has two moments. First the stuck replicas take a term of a new history, which is durable. Then one wins an election in
+// it, and gives up what its log lacks or cannot confirm. Any time can pass between them, and the old history can go on meanwhile.
+//
+// So the term by itself permits no loss. Only the operator's order does, which is kept in memory, lapses, and is for one
+// history and the logs that it saw. A winner without one goes on only if every coordinator shows that nothing returned is lost.
+
+// orderTicks is how long an order lasts unless the command repeats it.
+const orderTicks = 400
+
+type forcing struct {
+	order entry.ForceOrder
+	until int // the tick at which the order lapses
+	// won is the latest history that this replica has won an election in, with its log of that time, and wonAt the tick of the first such win.
+	won   victory
+	wonAt int
+}
+
+type victory struct {
+	history entry.History
+	log     entry.Position
+}
+
+var (
+	errNoData     = errors.New("no replica that answers has any data: start all the founders, or restore a backup")
+	errOldData    = errors.New("no replica that answers has data as recent as the last change of members: start the others, or restore a backup")
+	errNoMajority = errors.New("fewer than a majority of the replicas answer: start more of them, or restore a backup")
+	errMovedOn    = errors.New("a replica has entries that the force did not see when it began: look at `regioncheck replica status` again")
+)
+
+// Force takes an operator's order, on the answers to the last Canvass. A stuck replica then goes on without the peers that have
+// not answered, and without what it cannot read of its own log. What only they hold is lost, so it begins a new history.
+func (n *Node) Force(order entry.ForceOrder, now time.Time) (reply entry.ForceReply, err error) {
+	answers := n.canvassed()
+	term, best := n.tallyOf(answers, n.known.Voters())
+	if name, led := n.ledAmong(answers); name != "" {
+		if order.History != 0 && led == order.History {
+			return entry.ForceReply{Led: true}, nil
+		}
+		return reply, fmt.Errorf("%s has a leader, so the ledger works", name)
 	}
-	term, best := n.tally(n.known.Voters())
-	// A ledger that has only been founded can be founded again, and replicas in a force's term would never join that.
-	if best.Behind(n.known.At) || !n.pastFounding() {
-		return errors.New("no replica that answers has data as recent as the last change of members: start the others, or restore a backup")
+	stuck := n.stuck(order.History)
+	if stuck {
+		if err := n.checkSurvivors(order.With, best); err != nil {
+			return reply, err
+		}
+		reply.History = max(entry.HistoryOf(term), n.known.History).Next(now, n.cfg.Rand)
 	}
-	history := max(entry.HistoryOf(term), n.known.History).Next(now, n.cfg.Rand)
-	n.cfg.Logger.Warn("recovery forced by an operator", "without", n.Waiting())
-	n.commitHeld()
+	n.commitHeld(answers)
 	n.drain()
-	n.settle(history.FirstTerm(), best)
+	reply.Best = best
+	reply.Unheard, err = n.awaitedBy(order, -1)
+	if err != nil || len(reply.Unheard) > 0 || order.History == 0 {
+		return reply, err
+	}
+	if max(entry.HistoryOf(term), n.known.History) > order.History || order.Best.Behind(best) && best.History() != order.History {
+		return reply, errMovedOn
+	}
+	n.forcing.order, n.forcing.until = order, n.ticks+orderTicks
+	if stuck {
+		n.goOn(max(term, order.History.FirstTerm()), best)
+	}
+	return reply, nil
+}
+
+// ledAmong names a replica that has a leader, if this one or any that has answered does, and that leader's history.
+func (n *Node) ledAmong(answers map[string]standing) (string, entry.History) {
+	if n.leader != raft.None {
+		return n.cfg.Name, entry.HistoryOf(n.state.Term)
+	}
+	for _, name := range slices.Sorted(maps.Keys(answers)) {
+		if a := answers[name]; a.leader || a.follows {
+			return name, entry.HistoryOf(a.term)
+		}
+	}
+	return "", 0
+}
+
+// stuck reports whether the replica needs a force to reach the given history.
+func (n *Node) stuck(history entry.History) bool {
+	inEarlierForce := n.forcedSince(n.state.Term) && entry.HistoryOf(n.state.Term) != history
+	return !n.recovery.diverged && !n.installing && (len(n.Waiting()) > 0 || n.gap != nil || inEarlierForce)
+}
+
+// checkSurvivors returns nil if the named replicas, of which the best log is given, can make a ledger.
+func (n *Node) checkSurvivors(with []string, best entry.Position) error {
+	quiet := n.Uncanvassed(with)
+	present := slices.DeleteFunc(n.known.Voters(), func(name string) bool {
+		return !slices.Contains(with, name) || slices.Contains(quiet, name)
+	})
+	// The operator was told only of the replicas that this one is waiting for.
+	unannounced := slices.DeleteFunc(quiet, func(name string) bool { return slices.Contains(n.silent(), name) })
+	switch {
+	case n.known.Version == 0:
+		return errNoData
+	case len(present) < n.known.Quorum():
+		return errNoMajority
+	case len(unannounced) > 0:
+		return fmt.Errorf("it no longer hears %s: mend that link, or stop that replica to go on without it", strings.Join(unannounced, ", "))
+	// A ledger that has only been founded can be founded again, and replicas in a force's term would never join that.
+	case best.Behind(n.known.At) || !n.pastFounding():
+		return errOldData
+	}
+	return nil
+}
+
+func (n *Node) goOn(term uint64, best entry.Position) {
+	n.cfg.Logger.Warn("recovery forced by an operator", "without", n.Waiting())
+	n.settle(term, best)
 	n.drain()
 	if n.gap != nil {
 		n.abandonGap() // only now, so that the loss is never on disk without the new history
 	}
-	return nil
+}
+
+// ordered reports whether an operator's order covers the present term and log.
+func (n *Node) ordered() bool {
+	f := &n.forcing
+	return n.ticks < f.until && f.order.History == entry.HistoryOf(n.state.Term) && !f.order.Best.Behind(n.last)
+}
+
+// awaitedBy names the coordinators that must be heard after the given tick, before an order may set this log's tail aside.
+func (n *Node) awaitedBy(order entry.ForceOrder, tick int) ([]string, error) {
+	if !n.verdictsInDoubt() {
+		return nil, nil
+	}
+	return n.enrolledExcept(func(name string) bool {
+		return n.heardSince(name, tick) || slices.Contains(order.WithoutCoordinators, name)
+	})
+}
+
+// awaitedByWinner names the coordinators that keep the winner of an election from beginning its history.
+// Only marks from after the win count, since until then the old history could commit.
+func (n *Node) awaitedByWinner() ([]string, error) {
+	if n.ordered() {
+		return n.awaitedBy(n.forcing.order, n.forcing.wonAt)
+	}
+	return n.enrolledExcept(func(name string) bool {
+		return n.heardSince(name, n.forcing.wonAt) && !n.last.Behind(n.heard[name].mark)
+	})
+}
+
+func (n *Node) victory() victory { return victory{entry.HistoryOf(n.state.Term), n.last} }
+
+// mayCross is called when this replica has won an election. It reports whether the log may pass into the term's history.
+func (n *Node) mayCross() bool {
+	if f := &n.forcing; f.won != n.victory() {
+		f.won, f.wonAt = n.victory(), n.ticks
+	}
+	if n.cfg.skipCrossingCheck {
+		return true
+	}
+	awaited, err := n.awaitedByWinner()
+	return err == nil && len(awaited) == 0 // After an error the next answer of a voter tries again.
+}
+
+// halfForced reports whether the replica has long been able to lead but for an order.
+func (n *Node) halfForced() bool {
+	return n.crossing(n.state.Term) && n.leader == raft.None && n.forcing.won == n.victory() && n.ticks-n.forcing.wonAt > heardTicks && !n.ordered()
+}
+
+func (n *Node) halfForcedProblem() string {
+	awaited, err := n.awaitedByWinner()
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("a force was begun and did not finish, and coordinator %s has not shown that this replica has all that it returned: "+
+		"start every coordinator and replica, or run `regioncheck replica force` again", strings.Join(awaited, " or "))
 }
 
 // pastFounding reports whether any replica is known to have committed more than the first entry.

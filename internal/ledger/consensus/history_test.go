@@ -18,7 +18,7 @@ func TestReturnerFromAForceOnAFastClockStopsNobody(t *testing.T) {
 		s.crash(late)
 		s.forget(early, early.disk)
 		s.run(50)
-		s.on(early, func(n *Node) { require.NoError(t, n.Force(s.clock().Add(24*time.Hour))) })
+		require.NoError(t, s.forceAt(early, s.clock().Add(24*time.Hour)))
 		require.True(t, s.until(200, func() bool { return end(early.disk.entries).History().Floor() > 0 }))
 		if committed {
 			require.True(t, s.serves(200))
@@ -96,7 +96,7 @@ func TestALedgerThatIsOnlyFoundedIsNotForced(t *testing.T) {
 	s.crash(s.machine("c"))
 	s.forget(a, a.disk)
 	s.run(50)
-	require.ErrorContains(t, a.node.Force(s.clock()), "start the others")
+	require.ErrorContains(t, s.forceAt(a, s.clock()), "start the others")
 }
 
 func TestAMarkConfirmsOnlyTheVeryEntry(t *testing.T) {

@@ -62,6 +62,8 @@ type standing struct {
 	doubt         uint64
 	leader        bool
 	settled       bool // its term can be trusted: it has finished asking
+	// follows says that it has a leader. Only an answer says so, and none of release 0.6.0 or earlier.
+	follows bool
 	// intact says that its log is no old copy: it has caught up since its process started.
 	intact  bool
 	emptied bool
@@ -94,6 +96,9 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it. Release 0.5.1 ignores them there.
 		tail = &raftpb.Message{Context: codec.AppendList(codec.AppendUvarints(nil, s.ticket, s.machine), s.listed, codec.AppendBytes[string])}
 	}
+	if m.kind == kindAnswer && m.standing.follows {
+		tail.Reject = new(true) // Earlier releases ignore that field of an answer.
+	}
 	return proto.MarshalOptions{}.MarshalAppend(b, tail)
 }
 
@@ -124,6 +129,7 @@ func Decode(b []byte) (Message, error) {
 		r.Require(more.Close() == nil)
 	}
 	if m.kind == kindAnswer {
+		m.standing.follows = m.raft.GetReject()
 		m.raft.Reset()
 	}
 	return m, r.Close()

@@ -99,9 +99,14 @@ type Config struct {
 	Started time.Time
 	// Congested, if set, reports whether messages to or from a peer are waiting in a queue. It must not block.
 	Congested func(peer string) bool
+	// Enrolled, if set, names the coordinators in the applied catalog.
+	Enrolled func() ([]string, error)
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
+
+	// skipCrossingCheck is for the simulation, like those below.
+	skipCrossingCheck bool
 
 	// The simulation turns rules off, to show that it finds what they prevent.
 	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations, skipMarks, skipVouching bool
@@ -148,6 +153,11 @@ type Node struct {
 	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
 	doubted, commandTerm uint64
 
+	canvass canvass
+	forcing forcing
+	heard   map[string]hearing // by coordinator
+	marked  entry.Position     // the last entry that a client has said is committed
+
 	roundTripTicks int
 	heirs          []string
 	distances      placement.Distances
@@ -168,6 +178,7 @@ func New(cfg Config) (*Node, error) {
 		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
 		known: cfg.Remembered, saved: cfg.Remembered, listing: listing{applied: cfg.Coordinators, hungUp: map[string]bool{}},
 	}
+	n.heard = map[string]hearing{}
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
 	}
@@ -242,6 +253,8 @@ func (n *Node) Tick() {
 	}
 	n.greet()
 	n.tickGap()
+	n.tickCanvass()
+	n.tickForce()
 	n.tickRecovery()
 	switch {
 	case n.role == raft.StateLeader:

@@ -194,8 +194,8 @@ func (s *sim) tellMark(m *machine) {
 	if s.without != marks && !s.foreign(m) {
 		s.on(m, func(n *Node) {
 			n.HearMark(s.mark)
-			if at := s.mark.Position; n.HasTakenMarks() && n.applied < at.Index && n.holds(at) &&
-				s.mark.Names(at.Term, m.disk.entries[at.Index-1].GetData()) && !entry.HistoryOf(n.state.Term).Replaces(at.History()) {
+			if at := s.mark.Position; n.hasTakenMarks() && n.applied < at.Index && n.holds(at) &&
+				s.mark.Names(at.Term, m.disk.entries[at.Index-1].GetData()) {
 				s.violate("%s counts a coordinator as heard, and has not applied entry %d of its mark", m.name, at.Index)
 			}
 		})
@@ -238,21 +238,6 @@ func (s *sim) flip(m *machine) {
 	d.beyond, d.damaged = slices.Concat(d.entries[index-1:], d.beyond), append(d.damaged, index)
 	if d.entries, d.commit = d.entries[:index-1], min(d.commit, index-1); s.without == repair {
 		d.beyond, d.damaged = nil, nil
-	}
-}
-
-func (s *sim) force(m *machine) {
-	if !s.foreign(m) {
-		s.on(m, func(n *Node) {
-			term, log, inDoubt := n.state.Term, m.disk.entries, n.VerdictsInDoubt()
-			if n.Force(s.clock()) == nil && n.state.Term != term {
-				if !inDoubt && slices.ContainsFunc(log[min(int(n.confirmed()), len(log)):], hasVerdicts) {
-					s.violate("%s had no verdict in doubt, and its force leaves some unconfirmed", m.name)
-				}
-				s.operated = true
-				s.count("forces")
-			}
-		})
 	}
 }
 

@@ -170,8 +170,16 @@ func (n *Node) logHolders() []string {
 // tally returns the highest term and the best log among the answers, and this replica's own.
 // Only the named replicas' logs count.
 func (n *Node) tally(names []string) (term uint64, best entry.Position) {
+	term, best = n.tallyOf(n.recovery.answers, names)
+	if n.forcedSince(term) && n.forceIsVoid() {
+		term = n.unforcedTerm()
+	}
+	return term, best
+}
+
+func (n *Node) tallyOf(answers map[string]standing, names []string) (term uint64, best entry.Position) {
 	term, best = n.state.Term, n.last
-	for name, a := range n.recovery.answers {
+	for name, a := range answers {
 		// A learner's log may be longer than any voter's, and has helped to commit only if it holds a promotion.
 		counts := slices.Contains(names, name) && (a.changing || slices.Contains(n.known.Voters(), name))
 		if term = max(term, a.term); counts && best.Behind(a.last) {
@@ -205,6 +213,8 @@ func (n *Node) closeRound() {
 	old := (best.Behind(n.known.At) || n.known.History.Replaces(best.History())) && !founding && (best.Index == 0 || !n.forcedSince(term))
 	r.majorityLost = false
 	switch {
+	case n.forcedSince(n.state.Term) && !n.forcedSince(term):
+		n.withdrawTo(term)
 	case leader.leader && leader.term == term && trusted >= n.known.Quorum():
 		// A majority without this replica knows of no later term, and the leader,
 		// who has every committed entry, has stopped counting its earlier runs.

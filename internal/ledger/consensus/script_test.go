@@ -31,7 +31,7 @@ func TestFoundingNeedsEveryFounder(t *testing.T) {
 	s.crash(s.machine("c"))
 	require.False(t, s.serves(200))
 	require.Equal(t, []string{"c"}, s.machine("a").node.Waiting())
-	require.ErrorContains(t, s.machine("a").node.Force(s.clock()), "start all the founders")
+	require.ErrorContains(t, s.forceAt(s.machine("a"), s.clock()), "start all the founders")
 	s.revive()
 	require.True(t, s.serves(200))
 }
@@ -63,7 +63,7 @@ func TestForceEndsAStuckRecovery(t *testing.T) {
 	s.crash(m[1])
 	s.forget(m[2], m[2].disk)
 	s.run(50)
-	require.ErrorContains(t, m[2].node.Force(s.clock()), "fewer than a majority")
+	require.ErrorContains(t, s.forceAt(m[2], s.clock()), "fewer than a majority")
 	s.start(m[1])
 	require.False(t, s.serves(200))
 	for _, stuck := range m[1:] {

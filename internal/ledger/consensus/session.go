@@ -71,6 +71,7 @@ func (n *Node) Receive(from string, m Message) {
 		n.meet(p, m)
 		p.got, p.whole, p.conflicts = m.token, !m.standing.lost() && !m.standing.damaged, false
 		n.hearStanding(p, m)
+		n.hearCanvass(p, m)
 		n.hearRecount(p, m)
 	case m.kind == kindFetch:
 		n.hearFetch(p, m)
@@ -159,6 +160,9 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 	}
 	switch m.raft.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if n.outlivedBy(m.raft.GetTerm()) {
+			return
+		}
 		if m.raft.GetTerm() >= n.state.Term {
 			n.heardLeader(m.raft.GetTerm())
 			if n.contradicts(m.raft) {
@@ -245,6 +249,7 @@ func (n *Node) ask(p *peer, nonce uint64) { n.tell(p, Message{kind: kindAsk, non
 // tell sends a message with this replica's view and standing.
 func (n *Node) tell(p *peer, m Message) {
 	m.view, m.standing = n.known, n.standing()
+	m.standing.follows = m.kind == kindAnswer && n.leader != raft.None
 	n.send(p, m)
 }
 

@@ -265,7 +265,7 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	if out.Repair != nil {
 		m.disk.fill(out.Repair)
 	}
-	if out.Repair != nil || out.Superseded {
+	if out.Repair != nil || out.Superseded || out.Reopen {
 		s.crash(m)
 		s.start(m)
 		return

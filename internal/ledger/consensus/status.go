@@ -34,6 +34,7 @@ const (
 	Conflicting
 	Damaged
 	MajorityLost
+	HalfForced
 )
 
 // Status returns the node's account of itself.
@@ -51,6 +52,8 @@ func (n *Node) Status() Status {
 		s.Stop = MajorityLost
 	case !s.Led && (s.Recovering || n.outdated()) && len(n.conflicting()) > 0:
 		s.Stop = Conflicting
+	case n.halfForced():
+		s.Stop = HalfForced
 	}
 	return s
 }
@@ -89,6 +92,8 @@ func (n *Node) Problem() string {
 	case MajorityLost:
 		return "a majority of the replicas have empty or old data folders, and may have held verdicts that no other does: " +
 			"bring the folders back, or restore a backup after bringing it up to date from those that are left"
+	case HalfForced:
+		return n.halfForcedProblem()
 	case Running:
 	}
 	return ""

@@ -29,13 +29,38 @@ func SetAside(tail []*raftpb.Entry, term uint64) []*raftpb.Entry {
 // HearMark takes a client's word that a command is committed. A replica learns of a commit
 // only after its verdicts have been returned, and with no leader it has no other way.
 func (n *Node) HearMark(m entry.Mark) {
-	if !n.mayConfirm(m.Position) {
+	if !n.unconfirmedAt(m.Position) {
 		return
 	}
 	if entries, err := n.cfg.Log.Entries(m.Index, m.Index+1, 0); err == nil && m.Names(entries[0].GetTerm(), entries[0].GetData()) {
-		n.commitUpTo(m.Index)
+		n.confirm(m.Position)
+	}
+}
+
+// unconfirmedAt reports whether a client's word on an entry would be news.
+func (n *Node) unconfirmedAt(at entry.Position) bool {
+	return !n.recovery.diverged && !n.installing && n.couldCommit(at)
+}
+
+// confirm takes a client's word on an entry of the log. This replica will not set it aside, and commits it if it may.
+func (n *Node) confirm(at entry.Position) {
+	if at.Index > n.markedIndex() {
+		n.marked = at
+	}
+	// Once a force has raised the term, the entry may already be set aside elsewhere.
+	forced := entry.HistoryOf(n.state.Term).Replaces(at.History())
+	if !forced && !n.campaigning() { // A candidate would follow the phantom, so it is told again later.
+		n.commitUpTo(at.Index)
 		n.drain()
 	}
+}
+
+// markedIndex returns the last index of the log that a client has said is committed, or 0.
+func (n *Node) markedIndex() uint64 {
+	if n.marked.Index == 0 || !n.holds(n.marked) {
+		return 0
+	}
+	return n.marked.Index
 }
 
 // Applying reports whether the entry at an index is committed, and has yet to be applied.
@@ -43,28 +68,17 @@ func (n *Node) Applying(index uint64) bool { return n.applied < index && index <
 
 // HearCommitBeyond takes a client's word that the leader which made this log's last entry has committed a later one.
 func (n *Node) HearCommitBeyond(at entry.Position) {
-	if at.Term == n.last.Term && at.Index > n.last.Index && n.mayConfirm(n.last) {
-		n.commitUpTo(n.last.Index)
-		n.drain()
+	if at.Term == n.last.Term && at.Index > n.last.Index && n.unconfirmedAt(n.last) {
+		n.confirm(n.last)
 	}
 }
 
-// MarksCount reports whether a mark could still confirm entries of this log.
-func (n *Node) MarksCount() bool {
-	return n.leader == raft.None && !n.recovery.diverged && !n.crossing(n.state.Term)
-}
-
-// HasTakenMarks reports whether all is applied that the marks which were just heard can confirm.
-func (n *Node) HasTakenMarks() bool {
-	return n.MarksCount() && !n.campaigning() && !n.installing && n.durable == n.last && n.applied == n.commit
-}
-
-// VerdictsInDoubt reports whether a force could set any verdict of this log aside.
-func (n *Node) VerdictsInDoubt() bool {
+// verdictsInDoubt reports whether a force could set any verdict of this log aside.
+func (n *Node) verdictsInDoubt() bool {
 	if n.durable != n.last {
 		return true
 	}
-	for next := max(n.confirmed(), n.heldByMajority()) + 1; next <= n.last.Index; {
+	for next := n.confirmed() + 1; next <= n.last.Index; {
 		entries, err := n.cfg.Log.Entries(next, n.last.Index+1, maxApplyBytes)
 		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, hasVerdicts) {
 			return true
@@ -84,37 +98,29 @@ func (n *Node) campaigning() bool {
 	return n.role == raft.StateCandidate && n.election.silent-n.lease() < 2*voteTicks+n.votingDelay()
 }
 
-func (n *Node) mayConfirm(at entry.Position) bool {
-	if n.campaigning() { // It would follow the phantom, so it is told again later.
-		return false
-	}
-	// Once a force has raised the term, the entry may already be set aside elsewhere.
-	return !n.recovery.diverged && !n.installing && !entry.HistoryOf(n.state.Term).Replaces(at.History()) && n.couldCommit(at)
-}
-
 // commitHeld commits what a majority of the voters have written in the term that it was made in, which no later leader
 // can have replaced. Their leader may have returned it, and died before it told them.
-func (n *Node) commitHeld() {
-	if index := n.heldByMajority(); index > 0 {
+func (n *Node) commitHeld(answers map[string]standing) {
+	if index := n.heldByMajority(answers); index > 0 {
 		n.commitUpTo(index)
 	}
 }
 
 // heldByMajority returns the last entry that commitHeld would commit, or 0.
-func (n *Node) heldByMajority() uint64 {
+func (n *Node) heldByMajority(answers map[string]standing) uint64 {
 	term, voters := n.state.Term, n.membership.Voters()
 	if n.last.Term != term || n.membershipIndex > n.applied || n.known.After(entry.View{History: entry.HistoryOf(term), Membership: n.membership}) {
 		return 0
 	}
 	var held []uint64 // by the other voters
 	for _, name := range voters {
-		if a := n.recovery.answers[name]; a.term == term && a.durable.Term == term {
+		if a := answers[name]; a.term == term && a.durable.Term == term {
 			held = append(held, min(a.durable.Index, n.last.Index))
 		}
 	}
 	slices.Sort(held)
 	if others := n.membership.Quorum() - 1; others > 0 && len(held) >= others && slices.Contains(voters, n.cfg.Name) {
-		if at := (entry.Position{Term: term, Index: held[len(held)-others]}); n.couldCommit(at) {
+		if at := (entry.Position{Term: term, Index: held[len(held)-others]}); n.unconfirmedAt(at) {
 			return at.Index
 		}
 	}
@@ -122,7 +128,7 @@ func (n *Node) heldByMajority() uint64 {
 }
 
 // commitNoted commits again what an earlier run had applied when a force raised its term. The log has no later entry
-// to record that, and marks no longer count.
+// to record that, and marks no longer commit anything.
 func (n *Node) commitNoted() {
 	if at := n.progress.applied; n.crossing(n.state.Term) && n.couldCommit(at) {
 		n.commitUpTo(at.Index)
@@ -144,7 +150,7 @@ func (n *Node) crossing(term uint64) bool { return entry.HistoryOf(term).Replace
 
 // confirmed returns the last index of the log that any replica is known to have committed.
 func (n *Node) confirmed() uint64 {
-	index := max(n.commit, n.final())
+	index := max(n.commit, n.final(), n.markedIndex())
 	if n.holds(n.known.At) {
 		index = max(index, n.known.At.Index)
 	}
@@ -156,14 +162,14 @@ func (n *Node) confirmed() uint64 {
 	return index
 }
 
-// mayLead reports whether leading would commit nothing that an earlier history left in doubt.
+// mayLead reports whether leading would commit nothing that an earlier history left in doubt, and give up nothing unasked.
 func (n *Node) mayLead() bool {
-	return !n.crossing(n.state.Term) || n.confirmed() >= n.last.Index || n.cfg.skipSetAside
+	return !n.crossing(n.state.Term) || n.confirmed() >= n.last.Index && n.mayCross() || n.cfg.skipSetAside
 }
 
 // setTailAside spends a term that this replica has won, so that no other writes in it. It then campaigns again.
 func (n *Node) setTailAside() {
-	if n.durable != n.last {
+	if n.durable != n.last || !n.mayCross() {
 		return
 	}
 	kept := n.confirmed()

@@ -39,6 +39,7 @@ type Receipt struct {
 	rewrites  int            // as counted when the Write was made
 	noted     Progress       // a Write's
 	applied   uint64         // the index of an Apply's last entry
+	reopens   bool           // the run ends with this Write
 }
 
 // Output is the work that a Node wants done.
@@ -54,6 +55,8 @@ type Output struct {
 	Offer *Offer
 	// Superseded says that the peers have met a later run of this replica, and refuse this one. The node is to be started again.
 	Superseded bool
+	// Reopen says that a force has come to nothing. The node is to be started again.
+	Reopen bool
 }
 
 // Done reports finished work.
@@ -64,6 +67,7 @@ func (n *Node) Done(r Receipt) {
 		n.progress.noted = r.noted
 		n.answerWaiting()
 	}
+	n.out.Reopen = n.out.Reopen || r.reopens
 	if r.last.Index > 0 {
 		n.durable = r.last
 		n.unwritten.done(r)

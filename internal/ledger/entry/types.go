@@ -199,10 +199,10 @@ type Member struct {
 	Applied uint64  `json:"applied"`
 	// Unconfirmed counts, while it has no leader, the entries of its log that it does not know to be committed.
 	Unconfirmed uint64 `json:"unconfirmed,omitzero"`
-	// Unheard names the coordinators whose marks might confirm some of those, and InDoubt says that a force could set
-	// verdicts among them aside. 0.5.1 says neither.
+	// Unheard names the coordinators whose marks might confirm some of those. 0.5.1 does not say.
 	Unheard []string `json:"unheard,omitempty"`
-	InDoubt bool     `json:"in_doubt,omitzero"`
+	// HalfForced says that a force was begun, and cannot finish by itself.
+	HalfForced bool `json:"half_forced,omitzero"`
 	// Packed is the last entry that has left its log.
 	Packed uint64 `json:"packed,omitzero"`
 	// Purging counts the erasures and expiries whose data it may still store.

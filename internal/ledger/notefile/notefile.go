@@ -30,6 +30,8 @@ type File struct {
 	version byte
 	slot    // the latest
 	size    int
+	// doubtful says that Open found a slot that it could not read.
+	doubtful bool
 	// used is how much of each area may be other than zeros, and padded is scratch space.
 	used   [2]int
 	padded []byte
@@ -64,6 +66,16 @@ func latestSlot(slots, content []byte) slot {
 	return before
 }
 
+// hasBadSlot reports whether a slot that has been written cannot be read. It is given the latest count of writes that can.
+func hasBadSlot(slots []byte, writes uint64) bool {
+	for b := range slices.Chunk(slots, slotSize) {
+		if readSlot(b).writes == 0 && (writes > 1 || slices.Max(b) > 0) {
+			return true
+		}
+	}
+	return false
+}
+
 // Open makes the file if need be, and has read take its note, if it has one that is not empty.
 // Damage is logged, and leaves the file with no note.
 func Open(disk vfs.FS, path string, version byte, log *slog.Logger, read func(*codec.Reader)) (*File, error) {
@@ -74,6 +86,7 @@ func Open(disk vfs.FS, path string, version byte, log *slog.Logger, read func(*c
 	f, whole := &File{version: version}, make([]byte, 2*slotSize)
 	copy(whole, content)
 	f.slot = latestSlot(whole, content)
+	f.doubtful = hasBadSlot(whole, f.writes)
 	f.findAreas(content)
 	if f.writes == 0 && slices.Max(whole) > 0 {
 		log.Error("a note is damaged; going on without it", "file", path)

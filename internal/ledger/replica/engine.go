@@ -68,7 +68,6 @@ type engine struct {
 	turn      sync.Mutex
 	node      *consensus.Node
 	ticks     int
-	heard     map[string]time.Time // when each coordinator's marks were last taken
 	status    consensus.Status
 	proposals proposals
 	reads     reads
@@ -85,7 +84,6 @@ func newEngine(r *Replica) (*engine, error) {
 		Replica: r, distances: placement.Distances{}, progressed: make(chan struct{}, 1),
 		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](), repaying: semaphore.NewWeighted(1),
 		lookedInArchive: make(chan struct{}),
-		heard:           map[string]time.Time{},
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
 	e.packing.offers, e.packing.repairs = make(chan *consensus.Offer, 1), make(chan *pack.Info, 1)
@@ -112,6 +110,9 @@ func newEngine(r *Replica) (*engine, error) {
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: repairingLog{e.store, e}, State: e.store.State(),
 		Applied: applied.Index, Membership: applied.Membership, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
 		Progress: e.progress.noted, Congested: r.peers.congested, Resume: resume, Earlier: r.earlier, Started: time.Unix(0, int64(r.clock.Read().Wall)),
+	}
+	if r.cfg.Coordinators != nil {
+		cfg.Enrolled = func() ([]string, error) { return r.cfg.Coordinators(e.store.Scan) }
 	}
 	if gap := e.store.Gap(); gap != nil {
 		cfg.Gap = gap
@@ -240,6 +241,9 @@ func (e *engine) dispatch(out consensus.Output) error {
 	if out.Superseded {
 		e.supersededAt.Store(new(time.Now()))
 		return errSuperseded
+	}
+	if out.Reopen {
+		return errForceVoid
 	}
 	if out.Repair != nil {
 		return cmp.Or(e.store.Gap().Fill(out.Repair), errRepaired)

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"net"
-	"time"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
@@ -66,12 +65,4 @@ func (e *engine) changeMembership(change func(entry.Membership) (entry.Membershi
 			return nil, err
 		}
 	}
-}
-
-func (e *engine) force(*call, []byte) ([]byte, error) {
-	refusal, err := ask(e, func() error { return e.node.Force(time.Unix(0, int64(e.clock.Read().Wall))) })
-	if refusal != nil {
-		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, refusal)
-	}
-	return nil, err
 }

@@ -175,10 +175,13 @@ func (r *Replica) supervise() {
 		r.setEngine(nil, err)
 		r.publish(consensus.Status{Recovering: true, View: r.currentStatus().View})
 		pause := reopenPause
-		if errors.Is(err, errSuperseded) {
+		switch {
+		case errors.Is(err, errSuperseded):
 			pause = supersededPause
 			r.cfg.Log.Error(err.Error())
-		} else if r.ctx.Err() == nil && !errors.Is(err, errRepaired) && !errors.Is(err, errInstalled) && err.Error() != reported {
+		case errors.Is(err, errForceVoid):
+			r.cfg.Log.Warn("recovering again", "reason", err)
+		case r.ctx.Err() == nil && !errors.Is(err, errRepaired) && !errors.Is(err, errInstalled) && err.Error() != reported:
 			reported = err.Error()
 			r.metrics.failures.Inc()
 			if errors.Is(err, errCredentials) {
@@ -266,7 +269,7 @@ func (r *Replica) member() entry.Member {
 	m := entry.Member{
 		Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: entry.Elections(status.Term), Leads: status.Leader, Led: status.Led,
 		Excluded: status.Excluded(), Damaged: status.Stop == consensus.Damaged, Twins: r.runningTwice(),
-		Release: version.String(), Supports: version.Newest,
+		Release: version.String(), Supports: version.Newest, HalfForced: status.Stop == consensus.HalfForced,
 	}
 	replica, _ := status.View.Replica(m.Name)
 	m.Learner = replica.Learner

@@ -37,7 +37,7 @@ func (e *engine) hearMarks(c *call, request []byte) ([]byte, error) {
 		for _, mark := range beyond {
 			e.node.HearCommitBeyond(mark.Position)
 		}
-		e.noteHeard(c.from, own)
+		e.node.NoteHeard(c.from, own)
 	})
 	return nil, nil
 }

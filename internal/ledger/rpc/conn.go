@@ -61,7 +61,6 @@ const (
 	KindStatus       Kind = 23
 	KindAddMember    Kind = 24
 	KindRemoveMember Kind = 25
-	KindForce        Kind = 26
 	KindEntries      Kind = 27
 	KindApplied      Kind = 28
 	KindLatest       Kind = 29
@@ -71,6 +70,7 @@ const (
 	KindPrefer       Kind = 33
 	KindAttend       Kind = 35
 	KindAppend       Kind = 36
+	KindForce        Kind = 37 // Up to release 0.6.0 it was 26, and took effect with no guards.
 	KindScan         Kind = 40
 	KindProve        Kind = 41
 	KindCancel       Kind = 42

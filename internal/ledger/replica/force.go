@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/consensus"
+	"regioncheck/internal/ledger/entry"
+)
+
+// canvassPatience is how long the peers in a force have to answer. It is less than the time for which answers count.
+const canvassPatience = 2 * time.Second
+
+// errForceVoid ends an engine whose force came to nothing, so that the next recovers as if there had been none.
+var errForceVoid = errors.New("a force did not finish")
+
+// force answers KindForce.
+func (e *engine) force(c *call, request []byte) ([]byte, error) {
+	var order entry.ForceOrder
+	if json.Unmarshal(request, &order) != nil {
+		return nil, entry.ErrInvalid
+	}
+	if err := e.canvass(c, order.With); err != nil {
+		return nil, err
+	}
+	var reply entry.ForceReply
+	var refusal error
+	if !e.post(func() { reply, refusal = e.node.Force(order, time.Unix(0, int64(e.clock.Read().Wall))) }) {
+		return nil, errStopped
+	}
+	if refusal != nil {
+		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, refusal)
+	}
+	return json.Marshal(reply)
+}
+
+// canvass asks the peers afresh, and gives the named ones time to answer.
+func (e *engine) canvass(c *call, names []string) error {
+	e.post(e.node.Canvass)
+	for began := time.Now(); time.Since(began) < canvassPatience; {
+		quiet, err := ask(e, func() []string { return e.node.Uncanvassed(names) })
+		if err != nil || len(quiet) == 0 {
+			return err
+		}
+		if err := sleep.For(c.ctx, consensus.TickEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
