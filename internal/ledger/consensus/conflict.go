@@ -85,8 +85,15 @@ func (n *Node) refuse(p *peer, m Message) {
 	if !p.conflicts {
 		n.cfg.Logger.Error("ignoring a replica that has committed other entries than this one", "peer", p.name)
 	}
-	*p = peer{name: p.name, conflicts: true}
-	delete(n.recovery.answers, p.name)
+	wasShutOut := p.conflicts && p.shutOut
+	*p = peer{name: p.name, conflicts: true, shutOut: n.hasReplaced(m), later: m.standing.last.History().Replaces(n.last.History())}
+	if !wasShutOut || !p.shutOut {
+		delete(n.recovery.answers, p.name)
+	}
+	// A replica that is shut out has nothing of this history, so its word is worth that of an empty one.
+	if r := &n.recovery; p.shutOut && r.nonce != 0 && (m.kind == kindRefuse || m.kind == kindAnswer && m.nonce == r.nonce) {
+		r.answers[p.name] = standing{emptied: true}
+	}
 	delete(n.election.votes, p.name)
 	if m.kind == kindAsk {
 		n.tell(p, Message{kind: kindRefuse, nonce: m.run})
@@ -98,6 +105,30 @@ func (n *Node) refuse(p *peer, m Message) {
 	if m.view.After(ours) && !replaced && (m.standing.leader || n.alone(n.membership)) {
 		n.diverge()
 	}
+}
+
+// hasReplaced reports whether this log is of a history that has committed, and that has replaced the sender's.
+func (n *Node) hasReplaced(m Message) bool {
+	ours := n.known.History
+	return !ours.Replaces(n.durable.History()) && ours.Replaces(m.standing.last.History()) && !m.view.History.Replaces(ours)
+}
+
+// outvoted reports whether the conflicts may be this replica's fault: it has one with a later history, or no majority on its side.
+func (n *Node) outvoted() bool {
+	conflicting := n.conflicting()
+	agreeing := slices.DeleteFunc(n.known.Voters(), func(name string) bool { return slices.Contains(conflicting, name) })
+	switch {
+	case len(conflicting) == 0:
+		return false
+	case len(agreeing) < n.known.Quorum() || slices.ContainsFunc(conflicting, func(name string) bool { return n.peer(name).later }):
+		return true
+	}
+	return n.disputed() && (n.outdated() || !n.isMajority(n.recovery.answers))
+}
+
+// disputed reports whether this log has a conflict that no force or restore explains.
+func (n *Node) disputed() bool {
+	return slices.ContainsFunc(n.conflicting(), func(name string) bool { return !n.peer(name).shutOut })
 }
 
 // conflicting names the members whose logs conflict with this one.

@@ -314,6 +314,44 @@ func TestAForcesTermAloneGivesUpNothingThatWasReturned(t *testing.T) {
 	require.NotNil(t, f.leader(), "a second force is the way out")
 }
 
+// shutOut returns a forced ledger, whose first replica is stopped and has what the force lost.
+func shutOut(t *testing.T) (*sim, []*machine) {
+	t.Helper()
+	s, m := serving(t, 3, Config{})
+	s.crash(m[2])
+	require.True(t, s.serves(200))
+	s.crash(m[0])
+	s.forget(m[1], &disk{})
+	s.packets = nil
+	s.start(m[2])
+	s.run(50)
+	s.force(m[1])
+	s.force(m[2])
+	require.True(t, s.serves(200))
+	return s, m
+}
+
+func TestAMajorityRestartsBesideAReplicaThatIsShutOut(t *testing.T) {
+	s, m := shutOut(t)
+	s.crash(m[1])
+	s.crash(m[2])
+	s.revive()
+	require.True(t, s.until(200, func() bool { return m[0].node.Status().Stop == Diverged }))
+	s.crash(m[0])
+	require.True(t, s.serves(200))
+	require.NoError(t, s.violation)
+}
+
+func TestAReplicaThatIsShutOutCountsAsALostDisk(t *testing.T) {
+	s, m := shutOut(t)
+	s.crash(m[1])
+	s.forget(m[2], &disk{})
+	s.revive()
+	s.run(200)
+	require.Nil(t, s.leader())
+	require.Equal(t, MajorityLost, m[1].node.Status().Stop)
+}
+
 // command plays a force that reaches most replicas that run, and may end before each has its order.
 func (f *forceSim) command() {
 	reached := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return m.frozen || f.rand.IntN(10) == 0 })

@@ -27,6 +27,8 @@ type peer struct {
 	foreign bool
 	// conflicts is set from a refusal, by either side, until its next answer.
 	conflicts bool
+	// While it conflicts, shutOut says that this log's history has replaced its own, and later that its log's is the later.
+	shutOut, later bool
 	// unanswered has the nonces of asks that wait for its generation to be noted.
 	unanswered []uint64
 	pace       pace

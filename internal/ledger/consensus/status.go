@@ -20,6 +20,8 @@ type Status struct {
 	Recovering bool
 	// Stop says why the node takes no part, if that may need an operator.
 	Stop Stop
+	// Outvoted says, with Conflicting, that this node's log may be the wrong one.
+	Outvoted bool
 	// View is the newest known. At version 0 its membership is Config.Members.
 	View entry.View
 }
@@ -43,14 +45,17 @@ func (n *Node) Status() Status {
 		Cluster: n.state.Cluster, Term: n.state.Term, Leader: n.role == raft.StateLeader, Led: n.leader != raft.None,
 		Recovering: !n.caughtUp() || !n.notedWhole(), View: n.known,
 	}
+	waits := !s.Led && (s.Recovering || n.outdated())
 	switch {
 	case n.recovery.diverged:
 		s.Stop = Diverged
 	case n.gap != nil:
 		s.Stop = Damaged
+	case waits && n.outvoted():
+		s.Stop, s.Outvoted = Conflicting, true
 	case n.recovery.majorityLost:
 		s.Stop = MajorityLost
-	case !s.Led && (s.Recovering || n.outdated()) && len(n.conflicting()) > 0:
+	case waits && n.disputed():
 		s.Stop = Conflicting
 	case n.halfForced():
 		s.Stop = HalfForced
@@ -67,12 +72,12 @@ func (n *Node) Unconfirmed() uint64 {
 }
 
 // Excluded reports whether the node's log is not the ledger's.
-func (s Status) Excluded() bool { return s.Stop == Diverged || s.Stop == Conflicting }
+func (s Status) Excluded() bool { return s.Stop == Diverged || s.Outvoted }
 
 // Same reports whether nothing has changed between two accounts.
 func (s Status) Same(other Status) bool {
 	return s.Cluster == other.Cluster && s.Term == other.Term && s.Leader == other.Leader && s.Led == other.Led &&
-		s.Recovering == other.Recovering && s.Stop == other.Stop && s.View.Same(other.View)
+		s.Recovering == other.Recovering && s.Stop == other.Stop && s.Outvoted == other.Outvoted && s.View.Same(other.View)
 }
 
 // Problem explains Status.Stop, with a remedy that loses nothing more. It is empty while the node runs.
