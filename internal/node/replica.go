@@ -33,7 +33,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		Identity: n.id, Dir: n.Data, Credentials: n.Credentials, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
 		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn,
 		Spare:  func() bool { return n.keeper.state.Load().Spec.Spare },
-		Erases: removal.ErasesAServer, Revokes: enrol.Revokes, BackupKey: enrol.BackupKeyIn,
+		Erases: removal.ErasesAServer, Revokes: enrol.Revokes, Revoked: enrol.RevokedIn, BackupKey: enrol.BackupKeyIn,
 	})
 	if err != nil {
 		return err

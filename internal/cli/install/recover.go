@@ -219,5 +219,9 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 	if err != nil {
 		return nil, err
 	}
+	// A replica on an empty folder has no other way to know them until it can check in.
+	for _, m := range members {
+		m.state.Cluster.Revoked = enrol.RevokedFor(c.Snapshot(), m.node.Role())
+	}
 	return specs, in.write(keys, members)
 }

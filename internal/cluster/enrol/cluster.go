@@ -79,15 +79,21 @@ func (r *Registry) cluster(s *catalog.Snapshot, role identity.Role) (Cluster, er
 		if err != nil {
 			return c, err
 		}
-		for fingerprint, revoked := range revocations.All(s, "") {
-			if talk(reader, revoked.Role) {
-				c.Revoked = append(c.Revoked, fingerprint)
-			}
-		}
+		c.Revoked = RevokedFor(s, reader)
 		next.byRole[reader] = c
 	}
 	r.board.Store(next)
 	return next.byRole[role], nil
+}
+
+// RevokedFor returns the Revoked of a node with that role.
+func RevokedFor(s *catalog.Snapshot, role identity.Role) (fingerprints []string) {
+	for fingerprint, revoked := range revocations.All(s, "") {
+		if talk(role, revoked.Role) {
+			fingerprints = append(fingerprints, fingerprint)
+		}
+	}
+	return fingerprints
 }
 
 // talk reports whether nodes with these roles ever connect over TLS.

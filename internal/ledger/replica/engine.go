@@ -144,7 +144,7 @@ func (e *engine) open() (err error) {
 	if err != nil {
 		return errors.Join(err, e.closeNotes())
 	}
-	if err := e.finishWrite(); err != nil {
+	if err := errors.Join(e.finishWrite(), e.readRevoked()); err != nil {
 		return errors.Join(err, e.store.Close(), e.closeNotes())
 	}
 	return nil
@@ -168,6 +168,7 @@ func (e *engine) run() error {
 	e.users.Go(func() { e.fail(e.applyLoop()) })
 	e.users.Go(func() { e.fail(e.watchSpace()) })
 	e.users.Go(func() { e.fail(e.watchFolder()) })
+	e.users.Go(func() { e.fail(e.followRevoked()) })
 	e.users.Go(e.packLoop)
 	e.users.Go(e.archiveLoop)
 	e.users.Go(e.archivedListLoop)

@@ -56,6 +56,8 @@ type Config struct {
 	Spare func() bool
 	// Coordinators, if set, names those in the catalog.
 	Coordinators func(Scan) ([]string, error)
+	// Revoked, if set, returns the fingerprints of the certificates that the catalog revokes.
+	Revoked func(Scan) (map[string]bool, error)
 	// Erases, if set, reports whether a listed change only erases. No other is taken from the archive.
 	Erases func(*entry.Lasting) bool
 	// Revokes is as in store.ListTrust.
@@ -93,6 +95,8 @@ type Replica struct {
 	twins    twins.Watch
 	forks    forks
 	callers  callers
+	// revoked is what Config.Revoked last returned. It is nil until the data folder has been read.
+	revoked atomic.Pointer[map[string]bool]
 	// supersededAt is when it last learned that its peers have met a later run of it.
 	supersededAt atomic.Pointer[time.Time]
 	throttle     *throttle.Throttle
@@ -139,6 +143,7 @@ func Start(cfg Config) (*Replica, error) {
 	if err := store.UseRestored(cfg.FS, cfg.Dir, identity.Fingerprint(cfg.Identity.Certificate())); err != nil {
 		return nil, errors.Join(err, r.lock.Close())
 	}
+	cfg.Identity.SetRevokedInLedger(r.revokes)
 	if r.listener, err = cfg.Identity.Listen(cfg.Listen, identity.Ledger, identity.Coordinator); err != nil {
 		return nil, errors.Join(err, r.lock.Close())
 	}

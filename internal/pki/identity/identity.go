@@ -62,8 +62,9 @@ type Identity struct {
 	Version version.Known
 
 	current atomic.Pointer[credentials]
-	revoked atomic.Pointer[func(fingerprint string) bool]
-	date    atomic.Pointer[knownDate]
+	// revoked is what the coordinators have told the node, and revokedInLedger what a replica has read in its own copy.
+	revoked, revokedInLedger atomic.Pointer[func(fingerprint string) bool]
+	date                     atomic.Pointer[knownDate]
 }
 
 // credentials is never changed once it is published.
@@ -202,7 +203,12 @@ func (id *Identity) Trusted() []*x509.Certificate { return id.current.Load().tru
 // goroutines and must be quick.
 func (id *Identity) SetRevoked(revoked func(fingerprint string) bool) { id.revoked.Store(&revoked) }
 
+// SetRevokedInLedger is like SetRevoked, and adds to it.
+func (id *Identity) SetRevokedInLedger(revoked func(fingerprint string) bool) {
+	id.revokedInLedger.Store(&revoked)
+}
+
 func (id *Identity) isRevoked(fingerprint string) bool {
-	revoked := id.revoked.Load()
-	return revoked != nil && (*revoked)(fingerprint)
+	told, read := id.revoked.Load(), id.revokedInLedger.Load()
+	return told != nil && (*told)(fingerprint) || read != nil && (*read)(fingerprint)
 }
