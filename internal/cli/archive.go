@@ -22,15 +22,21 @@ import (
 
 const takeArchivePatience = 30 * time.Second
 
+var errArchiveHasMore = &exitError{code: exitNo, message: "nothing was changed. The archive's backup has verdicts or changes that this ledger lacks, and would be deleted. " +
+	"Keep a copy with 'regioncheck backup fetch', and then add --accept-loss"}
+
 func (a *app) takeArchiveCommand() *cobra.Command {
 	var address string
-	var yes bool
+	var yes, acceptLoss bool
 	command := asReplica(&cobra.Command{
 		Use:   "take-archive --archive URL",
 		Short: "Let a restored or forced ledger write to the archive",
 		Long: `Let a restored or forced ledger write to the archive, which it only reads until then. The ledger that had
 it can then no longer write there, and this one's erasures and expiries apply to it for good. So never
-run this in a rehearsal or a clone. It refuses another cluster's archive. Without --yes, it only says who has the archive.`,
+run this in a rehearsal or a clone. It refuses another cluster's archive. Without --yes, it only says who has the archive.
+
+If the archive's backup has verdicts or changes that this ledger lacks, it needs --accept-loss, and otherwise exits with 3.
+That backup is then deleted, so keep a copy with 'regioncheck backup fetch'.`,
 		Example: "  regioncheck replica take-archive --credentials /var/lib/regioncheck-ledger --archive https://s3.example.com/verdicts --yes",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -47,6 +53,13 @@ run this in a rehearsal or a clone. It refuses another cluster's archive. Withou
 			}
 			return &exitError{code: exitNo, message: fmt.Sprintf("the archive belongs to %s, and this one comes from %v: add --yes to take it over", holder, history)}
 		}
+		if !acceptLoss {
+			if more, err := backup.ArchiveHasMore(ctx, replicas, leader, bucket); err != nil {
+				return err
+			} else if more {
+				return errArchiveHasMore
+			}
+		}
 		if err := backup.TakeArchive(ctx, replicas, leader, bucket); err != nil {
 			return err
 		} else if err := awaitTakeOver(ctx, replicas); err != nil {
@@ -57,8 +70,28 @@ run this in a rehearsal or a clone. It refuses another cluster's archive. Withou
 	})
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive")
 	command.Flags().BoolVar(&yes, "yes", false, "confirm it")
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "give up what only the archive's backup has")
 	needFlags(command, "archive")
 	return command
+}
+
+func (a *app) dropArchiveCommand() *cobra.Command {
+	return asReplica(&cobra.Command{
+		Use:   "drop-archive",
+		Short: "Go on without an archive",
+		Long: `Go on without an archive. The ledger remembers that it has one, so that a replica which was started without --archive
+fails 'status', and holds up erasures and revocations if it leads. To give the archive up, start every replica without
+--archive, and run this. It is refused once the archive has the only copy of any verdict. The bucket is left as it is.`,
+		Example: "  regioncheck replica drop-archive --credentials /var/lib/regioncheck-ledger",
+		Args:    cobra.NoArgs,
+	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), takeArchivePatience)
+		defer cancel()
+		if err := replicas.DropArchive(ctx); err != nil {
+			return err
+		}
+		return a.say(cmd, struct{}{}, "The ledger has no archive now, and so no continuous backup. Erasures no longer reach the bucket: delete what it holds.")
+	})
 }
 
 func (a *app) strayPacksCommand() *cobra.Command {

@@ -120,6 +120,7 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		if err != nil {
 			return err
 		}
+		restored.MissingPacks = losses.short.MissingPacks
 		return a.say(cmd, restored, "Restored %d verdicts, as of %s. Start %s on %s.%s",
 			restored.Verdicts, restored.AsOf.Format(time.RFC3339), self.Name, data, restoredNotes(restored))
 	})

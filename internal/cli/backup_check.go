@@ -32,6 +32,8 @@ where it was when it is run again. The file is deleted once the check has passed
 			switch {
 			case err != nil:
 				return err
+			case len(checked.Faults) > 0:
+				return cmp.Or[error](a.say(cmd, checked, "Its %d entries are undamaged.", checked.Entries), &exitError{code: exitNo, message: cutShortAdvice(checked.Faults)})
 			case checked.Source == backup.FromUnknown:
 				return cmp.Or[error](a.say(cmd, checked, "Its %d entries are undamaged.", checked.Entries), errLeaderless)
 			case checked.Unread > 0:

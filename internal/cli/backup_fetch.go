@@ -58,6 +58,9 @@ func isArchiveAddress(backup string) bool {
 
 func describeFetched(fetched backup.Fetched) string {
 	text := fmt.Sprintf("The archive's backup has %d entries, and ends at %s.", fetched.Entries, fetched.AsOf.Format(time.RFC3339))
+	if fetched.Unfinished != 0 {
+		text += fmt.Sprintf(" A ledger from %v took the archive over and never finished a backup, so what only that one saved is not in it.", fetched.Unfinished)
+	}
 	if len(fetched.Faults) > 0 {
 		text += " Part of it cannot be used:\n  " + strings.Join(fetched.Faults, "\n  ")
 	}

@@ -41,6 +41,8 @@ type lossFlags struct {
 	keyrings []*keyring.Encrypted
 	// unverified describes what check has found wrong with that list.
 	unverified []string
+	// short is what check has found the backup to lack.
+	short backup.Shortfall
 	// onlyBackups says that check found no replica's list later than the backup.
 	onlyBackups bool
 	// nodes are what check has found of them in the lists.
@@ -53,7 +55,7 @@ func (f *lossFlags) add(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.lists, "erasures", nil, "`FILE`: a node's "+store.NoteFile+"; give it for each replica")
 	command.Flags().StringVar(&f.archiveAddress, "archive", "", "`URL` of the replicas' archive, if they have one, which has a list too")
 	command.Flags().BoolVar(&f.erasuresOnly, "erasures-only", false, "apply only the lists' erasures, to undo an intruder's changes; revocations and holds are then lost too")
-	command.Flags().BoolVar(&f.accept, "accept-loss", false, "go on without some replicas' lists of erasures, and set unconfirmed verdicts aside")
+	command.Flags().BoolVar(&f.accept, "accept-loss", false, "give up what a run without this flag names: verdicts that the backup lacks or cannot confirm, and replicas' lists")
 }
 
 func (f *lossFlags) addAuthority(command *cobra.Command) {
@@ -83,7 +85,15 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 			}
 		}
 	}
+	f.short, err = backup.ShortfallOf(cmd.Context(), vfs.Default, dir, f.archive, all)
+	if err != nil {
+		return nil, err
+	}
+	lines := f.shortfallAdvice()
 	if f.accept {
+		for _, line := range lines {
+			fmt.Fprintln(cmd.ErrOrStderr(), line)
+		}
 		if len(f.unverified) > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), unverifiedAdvice(f.unverified))
 		}
@@ -93,7 +103,6 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 	if err != nil {
 		return nil, err
 	}
-	var lines []string
 	f.onlyBackups = self == "" && losses.OwnWillDo // A restore keeps the nodes, so it can have their lists.
 	if losses.Shipped {
 		lines = append(lines, "Verdicts that were returned after the end of the archive's backup would be lost.")
@@ -178,6 +187,27 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 	}
 }
 
+func (f *lossFlags) shortfallAdvice() (lines []string) {
+	short, justFetched := f.short, len(f.keyrings) > 0
+	if len(short.Faults) > 0 {
+		lines = append(lines, "Verdicts are missing, since "+cutShortAdvice(short.Faults))
+	} else if short.ArchiveHasMore && !justFetched {
+		lines = append(lines, "The archive's backup has verdicts or changes that this one lacks. To keep them, use the folder that 'regioncheck backup fetch' makes.")
+	}
+	if len(short.MissingPacks) > 0 {
+		lines = append(lines, missingPacksAdvice(short.MissingPacks))
+	}
+	return lines
+}
+
+func cutShortAdvice(faults []string) string {
+	return "the fetch that made this backup ended early:\n  " + strings.Join(faults, "\n  ")
+}
+
+func missingPacksAdvice(names []string) string {
+	return fmt.Sprintf("Packs that the archive lacks, and whose verdicts cannot be read until they are put back: %d, such as %s.", len(names), names[0])
+}
+
 func unverifiedAdvice(faults []string) string {
 	return "Part of the archive's list cannot be verified, and is not applied. It may be forged, or be the only record of an erasure or a revocation:\n  " +
 		strings.Join(faults, "\n  ")
@@ -197,6 +227,9 @@ func unconfirmedAdvice(verdicts int) string {
 }
 
 func restoredNotes(restored backup.Restored) (notes string) {
+	if len(restored.MissingPacks) > 0 {
+		notes += "\n" + missingPacksAdvice(restored.MissingPacks)
+	}
 	if restored.Erasures > 0 {
 		notes += fmt.Sprintf("\nErasures that were made after the backup, and are applied again: %d.", restored.Erasures)
 	}

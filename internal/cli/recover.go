@@ -37,7 +37,8 @@ func (a *app) recoverCommand() *cobra.Command {
 		Long: `Make a whole cluster again from a backup and the recovery key, however old they are. No node needs
 to have survived. BACKUP is a folder, or the URL of the replicas' archive, whose backup is decrypted in TMPDIR.
 DIR, which must be new or empty, gets what init would write: ca.pem, a new admin key, and new
-credentials for the nodes. --data gets the first replica's data, and the others copy it.
+credentials for the nodes. --data gets the first replica's data, and the others copy it. No verdict is
+saved until enough of them have done so that each is on a majority of the replicas: two of three, or four of five.
 
 The nodes are those of the backup. For new addresses give a plan, as for init: its replicas and
 coordinators replace the backup's, and its verifiers are added or replace their namesakes.
@@ -161,6 +162,7 @@ func (r *recovering) fromFolder(cmd *cobra.Command, folder, dir string) (*instal
 	if err != nil {
 		return nil, err
 	}
+	made.MissingPacks = r.losses.short.MissingPacks
 	if r.KeepAuthority && r.Archive != nil {
 		if err := r.takeArchive(cmd.Context(), made); err != nil { // The cluster is sound all the same.
 			fmt.Fprintf(cmd.ErrOrStderr(), "Once the replicas run, use 'regioncheck replica take-archive'. It could not be done now: %v\n", err)
@@ -171,7 +173,7 @@ func (r *recovering) fromFolder(cmd *cobra.Command, folder, dir string) (*instal
 
 // takeArchive lets the new ledger's backup replace the archive's, so it refuses unless that has all been used.
 func (r *recovering) takeArchive(ctx context.Context, made *install.Recovered) error {
-	if !r.fetchedAll {
+	if !r.fetchedAll || r.losses.short.ArchiveHasMore {
 		return errors.New("that can delete the archive's backup, which may have verdicts that this recovery lacks: see 'regioncheck backup fetch' first")
 	}
 	ctx, cancel := context.WithTimeout(ctx, takeArchivePatience)

@@ -14,7 +14,7 @@ func (a *app) replicaCommand() *cobra.Command {
 		a.replicaStatusCommand(),
 		a.replicaLeadCommand(),
 		a.replicaForceCommand(),
-		a.takeArchiveCommand(), a.strayPacksCommand(),
+		a.takeArchiveCommand(), a.dropArchiveCommand(), a.strayPacksCommand(),
 		a.replaceCommand(identity.Ledger, "replica replace l2"),
 	)
 }

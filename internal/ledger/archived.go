@@ -10,11 +10,17 @@ import (
 var awaitingArchive = version.Since(version.V2, "erasures, holds and revocations that wait for the archive")
 
 // AwaitArchive returns nil once the archive's list has every removal and lasting change that was made before the call.
-// It does so at once if the ledger has no archive, or has been restored and has not taken it over.
+// It does so at once if the ledger has no archive.
 func (c *Client) AwaitArchive(ctx context.Context) error {
 	if !awaitingArchive.On(c.Version()) {
 		return nil
 	}
 	_, err := c.call(ctx, rpc.KindAwaitArchive, nil)
+	return err
+}
+
+// DropArchive makes the ledger forget that it has an archive. It needs a replica's identity.
+func (c *Client) DropArchive(ctx context.Context) error {
+	_, err := c.call(ctx, rpc.KindDropArchive, nil)
 	return err
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
 )
 
 func TestAListThatLeavesTheArchiveIsPutThereAgain(t *testing.T) {
@@ -92,7 +94,7 @@ func TestAPurgeEndsWithItsOwnLocksThoughLaterObjectsAreLocked(t *testing.T) {
 	})
 }
 
-func TestARehearsalDoesNotWaitForTheArchive(t *testing.T) {
+func TestARestoredLedgerDoesNotSayThatAnErasureIsInAnArchiveThatItHasNotTaken(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 1)
 		s.save(forgotten)
@@ -104,6 +106,77 @@ func TestARehearsalDoesNotWaitForTheArchive(t *testing.T) {
 		s.Nodes[0].Start()
 		s.AwaitReady()
 		remove(t, s.Client(), forgotten)
+		awaitArchiveProblem(t, s.Cluster, "take-archive")
+		require.ErrorIs(t, s.Client().AwaitArchive(patient(t)), entry.ErrArchive)
+	})
+}
+
+func TestABackupThatIsOverwrittenIsPutThereAgain(t *testing.T) {
+	for _, suffix := range []string{"-log", "-snapshot", ".rows", ""} {
+		t.Run(suffix, func(t *testing.T) {
+			simtest.Test(t, func(t *testing.T) {
+				s := startShipping(t, 1)
+				s.save(forgotten)
+				remove(t, s.Client(), forgotten)
+				outgrow(t, s.Cluster)
+				last := s.save("last")
+				time.Sleep(2 * time.Minute)
+				var overwritten int
+				for _, name := range s.names() {
+					if strings.HasSuffix(name, suffix) {
+						s.archive.Objects.Store(name, []byte("a slip"))
+						overwritten++
+					}
+				}
+				require.NotZero(t, overwritten, s.names())
+				time.Sleep(2 * time.Minute)
+				require.Equal(t, last.Seq, s.backedUp())
+			})
+		})
+	}
+}
+
+func TestAListThatIsOverwrittenIsPutThereAgain(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		require.NoError(t, catalog.New(s.Client()).Update(patient(t), func(tx *catalog.Tx) error {
+			catalog.APIKeys.Put(tx, catalog.HashSecret("secret"), catalog.AdminKey("listed, as a keyring is"))
+			return nil
+		}))
 		require.NoError(t, s.Client().AwaitArchive(patient(t)))
+		names, _ := s.archive.List(t.Context(), "list-")
+		for _, name := range names {
+			s.archive.Objects.Store(name, []byte("a slip"))
+		}
+		time.Sleep(time.Minute + mostLost)
+		changes, err := store.UnverifiedChanges(t.Context(), s.archive)
+		require.NoError(t, err)
+		require.Len(t, changes, 1)
+	})
+}
+
+func TestALedgerWaitsForTheArchiveFromTheMomentThatItIsTaken(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.save(forgotten)
+		time.Sleep(mostLost)
+		s.Nodes[0].Wipe()
+		tape, _ := s.fetch()
+		_, err := restore(t, tape, s.Nodes[0])
+		require.NoError(t, err)
+		s.Nodes[0].Start()
+		s.AwaitReady()
+		time.Sleep(mostLost)
+		status, err := s.Client().Status(patient(t))
+		require.NoError(t, err)
+		require.NoError(t, backup.TakeArchive(patient(t), s.NewClient(identity.Ledger), status.Members[0], s.archive))
+
+		remove(t, s.Client(), forgotten)
+		require.Eventually(t, func() bool { return s.Client().AwaitArchive(patient(t)) == nil }, time.Minute, time.Millisecond)
+		founding, err := s.Client().Founding(patient(t))
+		require.NoError(t, err)
+		list, _, err := store.ReadArchivedList(t.Context(), s.archive, founding, store.ListTrust{Signers: s.trust().Signers})
+		require.NoError(t, err)
+		require.Len(t, list.Removals, 1)
 	})
 }

@@ -38,7 +38,7 @@ func (c *cluster) useAnyArchive() {
 
 func (c *cluster) takeAnyArchive() {
 	if c.archive != "" {
-		c.await("replica", "take-archive", "--credentials", c.credentials("l1"), "--archive", c.archive, "--yes")
+		c.await("replica", "take-archive", "--credentials", c.credentials("l1"), "--archive", c.archive, "--yes", "--accept-loss")
 	}
 }
 

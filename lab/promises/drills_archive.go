@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -128,6 +129,9 @@ func (d *drill) rehearse(backup string, l *leaver) {
 	for _, args := range [][]string{{"audit", "export", copied.path("log.jsonl")}, {"audit", "erase", "--subject", l.name, "--yes"}} {
 		d.must(until(d.ctx, func() error {
 			_, err := copied.command(d.ctx, nil, append(args, "--tenant", l.tenant)...)
+			if err != nil && strings.Contains(err.Error(), "this is in force, but the archive does not have it") {
+				return nil // as it never will, from a rehearsal
+			}
 			return err
 		}))
 	}

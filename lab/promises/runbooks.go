@@ -123,7 +123,7 @@ func (d *drill) restore(backup, name string, since instant) {
 // rejoin brings the other replicas back after a restore.
 func (d *drill) rejoin() {
 	if d.takeOver(); d.site.bucket != nil {
-		d.retry(d.site.archived("replica", "take-archive", "--credentials", d.site.credentials(d.site.operator), "--yes")...)
+		d.retry(d.site.archived("replica", "take-archive", "--credentials", d.site.credentials(d.site.operator), "--yes", "--accept-loss")...)
 	}
 	others := without(d.names, d.site.operator)
 	d.kill(others...)

@@ -52,10 +52,15 @@ func (t *taker) missingPacks(ctx context.Context) ([]pack.Info, error) {
 	} else if t.archive == nil {
 		return nil, errNoArchive
 	}
+	return absentFrom(ctx, t.archive, sample(needed))
+}
+
+// absentFrom returns those of the packs that an archive lacks.
+func absentFrom(ctx context.Context, archive pack.Archive, packs []pack.Info) ([]pack.Info, error) {
 	var mu sync.Mutex
 	var missing []pack.Info
-	err = parallel.Try(packsAtOnce, sample(needed), func(_ int, info *pack.Info) error {
-		if _, _, err := t.archive.Open(ctx, info.Name()); !errors.Is(err, fs.ErrNotExist) {
+	err := parallel.Try(packsAtOnce, packs, func(_ int, info *pack.Info) error {
+		if _, _, err := archive.Open(ctx, info.Name()); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		mu.Lock()

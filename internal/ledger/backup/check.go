@@ -19,6 +19,8 @@ type Checked struct {
 	Unread int `json:"unread_packs,omitzero"`
 	// Source says whether it is known to have had all that the ledger had answered.
 	Source Source `json:"source,omitzero"`
+	// Faults are those that ended its fetch early.
+	Faults []string `json:"faults,omitempty"`
 }
 
 // Check reads a whole backup against its checksums, and the packs that it needs of the archive, unless that is nil.
@@ -56,7 +58,7 @@ func CheckShare(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive
 
 // checkLog also returns the packs that a restore needs of the archive.
 func (m *manifest) checkLog(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, progress Progress) (Checked, []pack.Info, error) {
-	checked := Checked{Entries: snap.Index, Source: m.Source}
+	checked := Checked{Entries: snap.Index, Source: m.Source, Faults: m.Faults}
 	if _, err := ListsIn(fs, dir); err != nil {
 		return checked, nil, err
 	}

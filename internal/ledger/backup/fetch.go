@@ -26,6 +26,8 @@ type Fetched struct {
 	AsOf time.Time `json:"as_of"`
 	// Faults describes what could not be used. The copy ends before it.
 	Faults []string `json:"faults,omitempty"`
+	// Unfinished is the history of a later ledger that took the archive over, and never finished a backup of its own.
+	Unfinished entry.History `json:"unfinished,omitzero"`
 }
 
 // Fetch decrypts the backup that the replicas keep in their archive. The empty folder dir is then like one that Take has filled.
@@ -39,7 +41,7 @@ func Fetch(ctx context.Context, archive pack.Archive, trust shipping.Trust, fs v
 		return Fetched{}, errors.Join(fmt.Errorf("%s is not empty: name another folder", dir), err)
 	}
 	for tries := 1; ; tries++ {
-		f := fetcher{fs: fs, dir: dir, progress: progress, manifest: manifest{Version: manifestVersion, Source: FromArchive}}
+		f := fetcher{fs: fs, dir: dir, progress: progress}
 		if err := f.fetch(ctx, archive, trust); !errors.Is(err, shipping.ErrMoved) || tries == fetchTries {
 			return f.Fetched, err
 		}
@@ -66,6 +68,8 @@ type fetcher struct {
 	progress Progress
 	log      *disklog.Log
 	manifest manifest
+	// history is that of the last entry copied.
+	history entry.History
 }
 
 // fetch writes the manifest last, so that a copy which is cut short is no backup.
@@ -74,6 +78,28 @@ func (f *fetcher) fetch(ctx context.Context, archive pack.Archive, trust shippin
 	if err != nil {
 		return err
 	}
+	if err := f.copy(ctx, reader); err != nil {
+		return err
+	}
+	// 0.6.0 put a base before its log. A copy that ends before its own ledger began has less than the backup before it.
+	for f.history != reader.History() && reader.FallBack() {
+		if err := emptyFolder(f.fs, f.dir); err != nil {
+			return err
+		}
+		if err := f.copy(ctx, reader); err != nil {
+			return err
+		}
+	}
+	f.Faults = reader.Faults
+	f.Unfinished, _ = reader.Unfinished()
+	f.manifest.Entries = f.Entries
+	f.manifest.Faults = f.Faults
+	return f.manifest.write(f.fs, f.dir)
+}
+
+// copy fills the empty folder from the reader's base.
+func (f *fetcher) copy(ctx context.Context, reader *shipping.Reader) error {
+	*f = fetcher{fs: f.fs, dir: f.dir, progress: f.progress, manifest: manifest{Version: manifestVersion, Source: FromArchive}}
 	snap, err := reader.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -86,6 +112,7 @@ func (f *fetcher) fetch(ctx context.Context, archive pack.Archive, trust shippin
 			return err
 		}
 		last = snap.Last()
+		f.history = last.History()
 		f.Entries, f.AsOf = snap.Index, time.UnixMilli(snap.TimeMs).UTC()
 	}
 	if err := disklog.MakeDir(f.fs, f.fs.PathJoin(f.dir, logDir)); err != nil {
@@ -96,12 +123,7 @@ func (f *fetcher) fetch(ctx context.Context, archive pack.Archive, trust shippin
 	if _, err := f.log.Replay(disklog.Start, last, func(*raftpb.Entry, uint64, disklog.Place) error { return nil }); err != nil {
 		return err
 	}
-	if err := reader.Log(ctx, f.add); err != nil {
-		return err
-	}
-	f.Faults = reader.Faults
-	f.manifest.Entries = f.Entries
-	return f.manifest.write(f.fs, f.dir)
+	return reader.Log(ctx, f.add)
 }
 
 func (f *fetcher) add(frames []byte, end uint64) error {
@@ -118,6 +140,7 @@ func (f *fetcher) add(frames []byte, end uint64) error {
 	}
 	for i, e := range entries {
 		f.Entries, f.manifest.Segment, f.manifest.Offset = e.GetIndex(), places[i].Segment, places[i].Offset
+		f.history = entry.HistoryOf(e.GetTerm())
 		if command, err := entry.DecodeCommand(e.GetData()); err == nil && e.GetType() == raftpb.EntryNormal {
 			f.AsOf = time.UnixMilli(command.TimeMs).UTC()
 		}

@@ -36,6 +36,8 @@ type manifest struct {
 	Source Source `json:"source,omitzero"`
 	// Unheard names the coordinators whose marks might confirm some of the unconfirmed entries. 0.5.1 kept none.
 	Unheard []string `json:"unheard,omitempty"`
+	// Faults are those that ended a fetch early, until a run has brought the folder up to date.
+	Faults []string `json:"faults,omitempty"`
 }
 
 func (m *manifest) last() disklog.Place { return disklog.Place{Segment: m.Segment, Offset: m.Offset} }

@@ -35,6 +35,8 @@ type Restored struct {
 	Unchecked int `json:"unchecked"`
 	// SetAside counts the verdicts that were not known to be committed.
 	SetAside int `json:"set_aside"`
+	// MissingPacks are as in a Shortfall. Their verdicts count among Verdicts. Restore leaves it to its caller to look for them.
+	MissingPacks []string `json:"missing_packs,omitempty"`
 	// History is the one that the restore begins.
 	History entry.History `json:"history"`
 }
@@ -168,5 +170,9 @@ func (r *restorer) finish(ctx context.Context, to Target, unconfirmed []*raftpb.
 		return Restored{}, fmt.Errorf("this machine's clock is %v behind the backup's: set it, and restore again", behind.Round(time.Second))
 	}
 	members := entry.Membership{Version: applied.Membership.Version + 1, Replicas: append([]entry.Replica{to.Replica}, to.Learners...)}
-	return restored, errors.Join(r.add(members.Entry(r.state.Term, r.last.Index+1)), r.flush())
+	err = errors.Join(r.add(members.Entry(r.state.Term, r.last.Index+1)), r.flush())
+	if err == nil && len(to.Learners) > 0 {
+		_, err = (&Content{r}).Txn(ctx, entry.Txn{Put: []entry.KV{{Key: entry.SpreadingKey, Value: []byte{1}}}})
+	}
+	return restored, err
 }

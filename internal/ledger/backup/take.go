@@ -121,7 +121,9 @@ func (t *taker) finish(ctx context.Context) error {
 	}
 	t.Entries, t.Unpurged = t.manifest.Entries, t.Unpurged || t.snapshot.Rev < t.front.Purged
 	t.manifest.Source = FromLeader
-	if !t.Complete {
+	if t.Complete {
+		t.manifest.Faults = nil
+	} else {
 		t.manifest.Source = t.leaderless
 		err = errors.Join(err, t.takeLists(ctx))
 	}

@@ -8,6 +8,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/shipping"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -23,10 +24,10 @@ func snapshotOf(ctx context.Context, client *ledger.Client, m ledger.Member) (*s
 	return snap, nil
 }
 
-// foundingOf returns the term of a replica's first entry, and its snapshot.
-func foundingOf(ctx context.Context, client *ledger.Client, m ledger.Member) (uint64, *store.Snapshot, error) {
-	if m.Packed == 0 {
-		run, err := client.Entries(ctx, m.Name, 1)
+// termOf returns the term of an entry that a replica has applied. If the entry is packed, it also returns the snapshot.
+func termOf(ctx context.Context, client *ledger.Client, m ledger.Member, index uint64) (uint64, *store.Snapshot, error) {
+	if m.Packed < index {
+		run, err := client.Entries(ctx, m.Name, index)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -35,18 +36,46 @@ func foundingOf(ctx context.Context, client *ledger.Client, m ledger.Member) (ui
 		} else if len(entries) > 0 {
 			return entries[0].GetTerm(), new(store.Snapshot), nil
 		}
-		m.Packed = 1 // It has packed since it gave its status.
+		m.Packed = index // It has packed since it gave its status.
 	}
 	snap, err := snapshotOf(ctx, client, m)
 	if err != nil {
 		return 0, nil, err
 	}
-	return snap.Term(1), snap, nil
+	return snap.Term(index), snap, nil
+}
+
+// ArchiveHasMore reports whether the archive's backup has verdicts or changes that the leader's ledger lacks. They are deleted
+// some time after that ledger takes the archive over.
+func ArchiveHasMore(ctx context.Context, client *ledger.Client, leader ledger.Member, archive pack.Archive) (bool, error) {
+	end, err := shipping.ReadEnd(ctx, archive)
+	if err != nil || end.Index == 0 {
+		return false, err
+	}
+	holder, err := pack.ReadHolder(ctx, archive)
+	if err != nil && !errors.Is(err, pack.ErrDamagedHolder) {
+		return false, err
+	}
+	applied, err := client.Applied(ctx) // only now, since this ledger may be the one that writes those
+	if err != nil || end.Index > applied {
+		return true, err
+	}
+	if term, _, err := termOf(ctx, client, leader, end.Index); err != nil || entry.HistoryOf(term) != end.History {
+		return true, err
+	}
+	// A ledger that was started from older disks has the same history. Only the holder's mark shows that the two have parted.
+	if leader.History != end.History || holder.Mark().History() != end.History || holder.Index == 0 {
+		return false, nil
+	} else if holder.Index > applied {
+		return true, nil
+	}
+	term, _, err := termOf(ctx, client, leader, holder.Index)
+	return term != holder.Term, err
 }
 
 // CheckOwner returns an archive's claim, unless the archive may be another cluster's than the leader's.
 func CheckOwner(ctx context.Context, client *ledger.Client, leader ledger.Member, archive pack.Archive) (pack.Claim, error) {
-	founding, snap, err := foundingOf(ctx, client, leader)
+	founding, snap, err := termOf(ctx, client, leader, 1)
 	if err != nil {
 		return pack.Claim{}, err
 	}
@@ -75,7 +104,7 @@ func TakeArchive(ctx context.Context, client *ledger.Client, leader ledger.Membe
 	if _, err := CheckOwner(ctx, client, leader, archive); err != nil {
 		return err
 	}
-	founding, _, err := foundingOf(ctx, client, leader)
+	founding, _, err := termOf(ctx, client, leader, 1)
 	if err != nil {
 		return err
 	}
@@ -91,7 +120,12 @@ func Claim(ctx context.Context, archive pack.Archive, founding uint64, history e
 	if err := pack.EnsureHolder(ctx, archive, founding); err != nil {
 		return err
 	}
-	wanted := pack.Claim{Turn: held.Turn + 1, History: history}
+	// A ledger backs itself up in turn 1 before it has made any claim, and a claim can be lost.
+	shipped, err := shipping.LastTurn(ctx, archive)
+	if err != nil {
+		return err
+	}
+	wanted := pack.Claim{Turn: max(held.Turn, shipped, 1) + 1, History: history}
 	if held.History == history { // It goes on keeping out any replica that lacks a removal.
 		wanted.Rev = min(held.Rev, purged)
 	}

@@ -35,6 +35,9 @@ func RaftID(name string) uint64 {
 // MaxReplicas is how many members a ledger can grow to.
 const MaxReplicas = 9
 
+// SpreadingKey is an entry of the catalog that follows a recovery's first membership, and stays until enough of those replicas vote.
+const SpreadingKey = "ledger/spreading"
+
 // A Membership lists the replicas. Its slice is never changed in place.
 type Membership struct {
 	// Version counts the memberships from 1.

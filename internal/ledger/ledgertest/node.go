@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
@@ -50,6 +51,10 @@ type Node struct {
 	BackupKey func(replica.Scan) ([]byte, error)
 	// Coordinators are those that it takes to be in the catalog. It may be set while the node is stopped.
 	Coordinators []string
+	// ScrubEvery, if set, takes the place of a very short time. It also paces the holder of the archive.
+	ScrubEvery time.Duration
+	// Metrics has those of the replica that was started last.
+	Metrics *prometheus.Registry
 	// Settle is how long it serves nobody after a start.
 	Settle time.Duration
 
@@ -97,10 +102,11 @@ func (n *Node) Start() {
 		}
 		return nil
 	}))
+	n.Metrics = prometheus.NewRegistry()
 	r, err := replica.Start(replica.Config{
-		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger,
+		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger, Metrics: n.Metrics,
 		FS: faulty, Credentials: "/", CredentialsFS: credentials, SegmentSize: uint32(min(segmentSize, cmp.Or(n.Window/4, segmentSize))),
-		Window: n.Window, Archive: n.Archive, BackupKey: n.BackupKey, ScrubEvery: 50 * time.Millisecond, Settle: max(n.Settle, 1),
+		Window: n.Window, Archive: n.Archive, BackupKey: n.BackupKey, ScrubEvery: cmp.Or(n.ScrubEvery, 50*time.Millisecond), Settle: max(n.Settle, 1),
 		Coordinators: func(replica.Scan) ([]string, error) { return slices.Clone(n.Coordinators), nil },
 		Clock: func() (wall, monotonic time.Duration) {
 			wall, monotonic = clock.System()

@@ -60,15 +60,19 @@ func (e *engine) archivedListLoop() {
 	}
 }
 
-// awaitArchive answers once the archive's list has all that was listed before the request. Only a ledger that may be a
-// rehearsal does not wait. Any other that is shut out of its archive does, above all one that a recovery has replaced.
+// awaitArchive answers once the archive's list has all that was listed before the request. A ledger that cannot write to its
+// archive waits too, whatever the cause: nothing tells a rehearsal from a restore that has yet to take the archive over.
 func (e *engine) awaitArchive(c *call, _ []byte) ([]byte, error) {
-	if err := e.linearize(); err != nil || e.cfg.Archive == nil {
+	if err := e.linearize(); err != nil {
 		return nil, err
+	} else if e.lacksArchive() != nil {
+		return nil, entry.ErrArchive
+	} else if e.cfg.Archive == nil {
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, archivePatience)
 	defer cancel()
-	for rev := e.store.Applied().Rev; e.archivedRev.Load() < rev && !e.untaken.Load(); {
+	for rev := e.store.Applied().Rev; e.archivedRev.Load() < rev; {
 		if !e.currentStatus().Leader || e.ctx.Err() != nil {
 			return nil, errStopped
 		} else if sleep.For(ctx, packPause/10) != nil {

@@ -59,6 +59,8 @@ func (e *engine) archiveProblem() string {
 	if e.cfg.Archive == nil {
 		if e.store.Snapshot().Archived > 0 {
 			return "some packs are in an archive, and this replica has no --archive"
+		} else if err := e.lacksArchive(); err != nil {
+			return err.Error()
 		}
 		return ""
 	}

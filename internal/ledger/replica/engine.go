@@ -61,8 +61,6 @@ type engine struct {
 	lookedInArchive chan struct{}
 	// archivedRev is the revision up to which this replica, as the leader, has put the list in the archive.
 	archivedRev atomic.Uint64
-	// untaken says that the last look at the claim met store.ErrUntaken.
-	untaken atomic.Bool
 
 	// turn guards the rest.
 	turn      sync.Mutex
@@ -174,6 +172,7 @@ func (e *engine) run() error {
 	e.users.Go(e.archivedListLoop)
 	e.users.Go(e.claimLoop)
 	e.users.Go(e.shipLoop)
+	e.users.Go(e.spreadLoop)
 	e.users.Go(e.scrubLoop)
 	e.users.Go(e.removalLoop)
 	e.users.Go(e.owedLoop)

@@ -10,6 +10,7 @@ import (
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -21,7 +22,6 @@ func (e *engine) claimLoop() {
 	looker, every := chore{engine: e, name: claimChore}, cmp.Or(e.cfg.ScrubEvery, scrubEvery)/6
 	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
 		err := e.keepClaim(3 * every)
-		e.untaken.Store(errors.Is(err, store.ErrUntaken))
 		if pause = looker.done(err); err == nil {
 			pause = every
 			e.forgetRefusals()
@@ -49,9 +49,48 @@ func (e *engine) keepClaim(quiet time.Duration) error {
 	if e.clock.NowMs()-e.store.Applied().TimeMs > holdEvery.Milliseconds()/2 && !e.full() {
 		_, _ = e.propose(entry.KindSave, nil) // An idle log must part from its copies too. It is tried again.
 	}
-	err := e.purger.Hold(ctx, quiet)
+	err := e.hold(ctx, quiet)
 	if errors.Is(err, store.ErrAhead) && e.linearize() == nil { // It still leads, so no later leader wrote that.
 		return store.ErrParted
 	}
 	return err
+}
+
+// hold is the purger's Hold. It keeps in the ledger what the next leader must know: which archive this is, and for how long an
+// earlier epoch's holder has stood still.
+func (e *engine) hold(ctx context.Context, quiet time.Duration) error {
+	record, _, err := e.store.ArchiveRecord()
+	if err != nil {
+		return err
+	}
+	epoch := e.store.Applied().Epoch
+	if watch := record.Watch; watch.Epoch == epoch && e.clock.Read().Epoch == epoch {
+		e.purger.Saw(watch.Holder, e.localTime(watch.SinceMs))
+	}
+	err = e.purger.Hold(ctx, quiet)
+	seen, seenAt := e.purger.Seen()
+	switch {
+	case errors.Is(err, store.ErrWatching) && (record.Watch.Epoch != epoch || record.Watch.Holder != seen):
+		watch := store.HolderWatch{Holder: seen, Epoch: epoch, SinceMs: e.ledgerTime(seenAt)}
+		_ = e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.Watch = watch }) // It is tried again.
+	case err == nil && (!record.Used || record.Address != e.store.ArchiveAddress()):
+		return e.recordArchive(ctx)
+	}
+	return err
+}
+
+// recordArchive makes this replica's archive the ledger's.
+func (e *engine) recordArchive(ctx context.Context) error {
+	holder, err := pack.ReadHolder(ctx, e.cfg.Archive)
+	if err != nil {
+		return err
+	}
+	if e.changeArchiveRecord(func(r *store.ArchiveRecord) {
+		r.Used = true
+		r.Address = e.store.ArchiveAddress()
+		r.HeldAt = holder.Index
+	}) != nil {
+		return store.ErrBehind
+	}
+	return nil
 }

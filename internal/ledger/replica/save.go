@@ -123,6 +123,8 @@ func (e *engine) proposeSaves(s *saveRequest) {
 		e.finishSave(s)
 	case e.full():
 		s.reply(nil, errNoRoom)
+	case e.spreading():
+		s.reply(nil, errSpreading)
 	case !e.post(func() { e.proposals.addSaves(s) }):
 		s.reply(nil, errStopped)
 	}

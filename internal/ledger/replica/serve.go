@@ -54,6 +54,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindEntries:      (*engine).entries,
 		rpc.KindEntriesAfter: (*engine).entriesAfter,
 		rpc.KindChunk:        (*engine).chunk,
+		rpc.KindDropArchive:  (*engine).dropArchive,
 		rpc.KindPrefer:       (*engine).prefer,
 		rpc.KindApplied:      (*engine).appliedIndex,
 	},

@@ -26,6 +26,10 @@ const (
 	shipAt, shipPause = 3000, 200 * time.Millisecond
 	// backupLateAfter is when its age is a problem, though no request fails. A ledger that has started afresh waits half as long for its claim.
 	backupLateAfter = 90 * time.Second
+	// The ledger records that its backup is behind once that is older than behindAfter, until it is no older than caughtUpAt.
+	behindAfter, caughtUpAt = 6 * time.Second, 3 * time.Second
+	// unknownAge is the least that is reported of a backup whose age is not known. The alert takes that for late.
+	unknownAge = 11 * time.Second
 )
 
 // shipment is the leader's work on the backup in the archive.
@@ -37,19 +41,20 @@ type shipment struct {
 	asOf atomic.Pointer[time.Time]
 }
 
-// ships reports whether this replica keeps the backup whenever it leads.
+// ships reports whether this replica answers for a backup whenever it leads.
 func (e *engine) ships() bool {
-	return e.cfg.Archive != nil && e.cfg.BackupKey != nil && shippedBackups.On(e.store.Applied().Version)
+	hasArchive := e.cfg.Archive != nil || e.lacksArchive() != nil
+	return hasArchive && e.cfg.BackupKey != nil && shippedBackups.On(e.store.Applied().Version)
 }
 
 func (e *engine) shipLoop() {
+	e.users.Go(e.recordAgeLoop)
 	if e.cfg.Archive == nil {
 		return
 	}
 	e.repeat(shipChore, func() error {
 		status := e.currentStatus()
 		if !status.Leader || !e.ships() {
-			e.shipment.asOf.Store(new(time.Now()))
 			return nil
 		}
 		return e.shipDuring(status.Term)
@@ -133,16 +138,51 @@ func (e *engine) backupAge() time.Duration {
 	if !e.currentStatus().Leader || !e.ships() {
 		return 0
 	}
+	age, known := e.measureBackup()
+	if !known {
+		return max(age, unknownAge)
+	}
+	return age
+}
+
+// measureBackup is for the leader. If the archive has not been listed, or the oldest entry that it lacks is packed, the age is not
+// known. It is then counted from when this leader, or an earlier one, last knew it.
+func (e *engine) measureBackup() (age time.Duration, known bool) {
 	now := time.Now()
-	e.shipment.asOf.CompareAndSwap(nil, &now)
 	if writer := e.shipment.writer.Load(); writer != nil {
 		if reach := writer.Reach(); reach >= e.store.Applied().Index {
 			e.shipment.asOf.Store(&now)
+			return 0, true
 		} else if timeMs, known := e.store.TimeAt(reach + 1); known && reach > 0 {
-			e.shipment.asOf.Store(new(now.Add(time.Duration(timeMs-e.clock.NowMs()) * time.Millisecond)))
+			asOf := e.localTime(timeMs)
+			e.shipment.asOf.Store(&asOf)
+			return max(time.Since(asOf), 0), true
 		}
 	}
-	return max(now.Sub(*e.shipment.asOf.Load()), 0)
+	e.shipment.asOf.CompareAndSwap(nil, &now)
+	age = now.Sub(*e.shipment.asOf.Load())
+	if record, _, err := e.store.ArchiveRecord(); err == nil && record.BehindSinceMs != 0 {
+		age = max(age, now.Sub(e.localTime(record.BehindSinceMs)))
+	}
+	return age, false
+}
+
+// recordAgeLoop tells the next leader since when the backup has been behind, in case that one cannot read the archive.
+func (e *engine) recordAgeLoop() {
+	for sleep.For(e.ctx, behindPause) == nil {
+		if !e.currentStatus().Leader || !e.ships() {
+			e.shipment.asOf.Store(new(time.Now()))
+			continue
+		}
+		age, known := e.measureBackup()
+		_ = e.changeArchiveRecord(func(r *store.ArchiveRecord) { // It is tried again.
+			if known && age <= caughtUpAt {
+				r.BehindSinceMs = 0
+			} else if age > behindAfter && r.BehindSinceMs == 0 {
+				r.BehindSinceMs = e.ledgerTime(time.Now().Add(-age))
+			}
+		})
+	}
 }
 
 // purgeProgress returns the revision of the last removal whose data has gone, and counts the later ones. The leader answers for the backup too.

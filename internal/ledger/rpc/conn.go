@@ -83,6 +83,7 @@ const (
 	KindCheckIn      Kind = 80
 	KindPromise      Kind = 81
 	KindAwaitArchive Kind = 115
+	KindDropArchive  Kind = 116
 	KindClaim        Kind = 110
 )
 

@@ -16,7 +16,8 @@ const sweepEvery = time.Minute
 
 // compaction is the state of Compact. A snapshot of the store is first staged, then the base, and then swept for.
 type compaction struct {
-	// staged has its rows in the archive, and waits for its packs to be. It is not given up for a later
+	// staged has its rows in the archive, and waits for its packs to be, and for the log up to where the writer began. So a series
+	// has no base, and counts for nothing, until it is whole. It is not given up just because there is a later
 	// snapshot, or an archive that is always a pack behind would never get a base.
 	staged *base
 	// base is the last whose snapshot this writer has put.
@@ -39,13 +40,19 @@ type base struct {
 
 // Compact makes the store's snapshot the base, and deletes what that makes needless. That is how removed data leaves the backup.
 func (w *Writer) Compact(ctx context.Context) error {
+	if err := w.scrub(ctx); err != nil {
+		return err
+	}
 	c := &w.compaction
+	if c.staged != nil && w.stranded(c.staged) {
+		c.staged = nil
+	}
 	if c.staged == nil && (c.base == nil || c.base.last != w.leader.Store.Snapshot().Index) {
 		if err := w.stage(ctx); err != nil {
 			return err
 		}
 	}
-	if c.staged != nil && w.archived(c.staged.unarchived) {
+	if c.staged != nil && w.archived(c.staged.unarchived) && w.endFrom(c.staged) >= w.began {
 		if err := w.commit(ctx); err != nil {
 			return err
 		}
@@ -58,6 +65,17 @@ func (w *Writer) Compact(ctx context.Context) error {
 	}
 	c.sweptAt = time.Now()
 	return nil
+}
+
+// endFrom returns the last entry that a recovery from the base would have.
+func (w *Writer) endFrom(b *base) uint64 {
+	_, end := w.objects().of(w.series, kindPiece).chain(b.last)
+	return end
+}
+
+// stranded reports whether entries that a staged base waits for have been packed, and so will never be shipped.
+func (w *Writer) stranded(staged *base) bool {
+	return w.endFrom(staged) < min(w.began, w.leader.Store.Snapshot().Index)
 }
 
 func (w *Writer) stage(ctx context.Context) error {
@@ -96,7 +114,7 @@ func (w *Writer) putRows(ctx context.Context, snap *store.Snapshot) error {
 		o.file = *file
 		content, err := snap.ReadRows(o.file)
 		if err == nil {
-			err = w.put(ctx, o, content)
+			err = w.put(ctx, o, content, inACrowd)
 		}
 		if err == nil {
 			put[i] = o
@@ -120,7 +138,7 @@ func (w *Writer) commit(ctx context.Context) error {
 	if err := w.checkSeries(ctx); err != nil {
 		return err
 	}
-	if err := w.put(ctx, c.staged.object, c.staged.content); err != nil {
+	if err := w.put(ctx, c.staged.object, c.staged.content, inACrowd); err != nil {
 		return err
 	}
 	c.base = &base{object: c.staged.object, files: c.staged.files}

@@ -18,6 +18,8 @@ const (
 	piecesAtOnce = 4
 	// mergeAt is how many small pieces are shipped again as one, so that a quiet ledger's do not pile up.
 	mergeAt = 16
+	// perEntry is what a piece's size counts beside each entry's data, as the store does. It is more than a frame's header.
+	perEntry = 64
 )
 
 const idle = math.MaxUint64
@@ -41,12 +43,16 @@ func (w *Writer) ShipLog(ctx context.Context) error {
 func (w *Writer) ship(ctx context.Context, after, last uint64) error {
 	puts, putting := errgroup.WithContext(ctx)
 	puts.SetLimit(piecesAtOnce)
-	for after < last && putting.Err() == nil {
+	for first := after; after < last && putting.Err() == nil; {
 		piece, frames, err := w.readPiece(after, last)
 		if err != nil {
 			return errors.Join(err, puts.Wait())
 		}
-		puts.Go(func() error { return w.put(ctx, piece, frames) })
+		link := inACrowd
+		if piece.after == first && piece.last == last {
+			link = alone
+		}
+		puts.Go(func() error { return w.put(ctx, piece, frames, link) })
 		after = piece.last
 	}
 	return errors.Join(puts.Wait(), ctx.Err())
@@ -59,7 +65,6 @@ func (w *Writer) readPiece(after, last uint64) (piece object, frames []byte, _ e
 	} else if err != nil {
 		return piece, nil, err
 	}
-	const perEntry = 64 // as the store counts, which is more than a frame's header
 	piece = w.newObject(kindPiece, after, after+uint64(len(entries)))
 	for _, e := range entries {
 		piece.bytes += uint64(len(e.GetData())) + perEntry

@@ -116,3 +116,23 @@ func (all objects) reach(s series) (furthest uint64) {
 	}
 	return furthest
 }
+
+// compare puts the series of a later claim last. 0.6.0 could give one turn to a ledger and to its restore.
+func (s series) compare(other series) int {
+	return cmp.Or(cmp.Compare(s.turn, other.turn), cmp.Compare(s.history, other.history))
+}
+
+// lastBase returns the base that reaches furthest, among those of the last ledger that has one.
+func (all objects) lastBase() (_ object, found bool) {
+	bases := all.where(func(o object) bool { return o.kind == kindSnapshot })
+	if len(bases) == 0 {
+		return object{}, false
+	}
+	reach := func(base object) uint64 {
+		_, end := all.of(base.series, kindPiece).chain(base.last)
+		return end
+	}
+	return slices.MaxFunc(bases, func(a, b object) int {
+		return cmp.Or(a.compare(b.series), cmp.Compare(reach(a), reach(b)), cmp.Compare(a.term, b.term), cmp.Compare(a.last, b.last))
+	}), true
+}

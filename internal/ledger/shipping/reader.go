@@ -1,7 +1,6 @@
 package shipping
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"slices"
 
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -51,18 +51,34 @@ func NewReader(ctx context.Context, archive pack.Archive, trust Trust) (*Reader,
 	if err := r.list(ctx); err != nil {
 		return nil, err
 	}
-	bases := r.listed.where(func(o object) bool { return o.kind == kindSnapshot })
-	if len(bases) == 0 {
+	base, found := r.listed.lastBase()
+	if !found {
 		return nil, ErrNone
 	}
-	reach := func(base object) uint64 {
-		_, end := r.listed.of(base.series, kindPiece).chain(base.last)
-		return end
-	}
-	r.base = slices.MaxFunc(bases, func(a, b object) int {
-		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(reach(a), reach(b)), cmp.Compare(a.term, b.term), cmp.Compare(a.last, b.last))
-	})
+	r.base = base
 	return r, nil
+}
+
+// History is that of the ledger whose backup is read.
+func (r *Reader) History() entry.History { return r.base.history }
+
+// Unfinished returns the history of a later ledger that began a backup, if there is one.
+func (r *Reader) Unfinished() (_ entry.History, found bool) {
+	for _, o := range r.listed {
+		if o.history != r.base.history && o.compare(r.base.series) > 0 {
+			return o.history, true
+		}
+	}
+	return 0, false
+}
+
+// FallBack turns to the backup of the ledger before, and reports whether there is one.
+func (r *Reader) FallBack() bool {
+	base, found := r.listed.where(func(o object) bool { return o.compare(r.base.series) < 0 }).lastBase()
+	if found {
+		r.base = base
+	}
+	return found
 }
 
 func (r *Reader) list(ctx context.Context) error {
@@ -151,7 +167,20 @@ func (r *Reader) noteGap(pieces objects, end uint64) {
 }
 
 func (r *Reader) get(ctx context.Context, o object) ([]byte, error) {
-	stored, size, err := r.archive.Open(ctx, o.name())
+	sealed, err := readSigned(ctx, r.archive, r.trust.Signers, o)
+	if err != nil {
+		return nil, err
+	}
+	content, err := keyring.Open(r.trust.Secrets, o.purpose(), sealed)
+	if err != nil {
+		return nil, fmt.Errorf("%s %w: %w", o.name(), errUnsound, err)
+	}
+	return content, nil
+}
+
+// readSigned returns an object, still encrypted, if a replica signed it under its name.
+func readSigned(ctx context.Context, archive pack.Archive, signers identity.Signers, o object) ([]byte, error) {
+	stored, size, err := archive.Open(ctx, o.name())
 	content := make([]byte, max(size, 0))
 	if err == nil {
 		_, err = io.ReadFull(io.NewSectionReader(stored, 0, size), content)
@@ -162,12 +191,9 @@ func (r *Reader) get(ctx context.Context, o object) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", o.name(), err)
 	}
-	content, signer, err := r.trust.Signers.Open(o.purpose(), content)
+	content, signer, err := signers.Open(o.purpose(), content)
 	if err == nil && signer.Role != identity.Ledger {
 		err = fmt.Errorf("it is signed by the %s %s, and not by a replica", signer.Role, signer.Name)
-	}
-	if err == nil {
-		content, err = keyring.Open(r.trust.Secrets, o.purpose(), content)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s %w: %w", o.name(), errUnsound, err)

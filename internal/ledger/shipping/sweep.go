@@ -85,6 +85,9 @@ func (w *Writer) sweepOnce(ctx context.Context) (clean bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	if err := w.readBack(ctx, w.successors(current, needless)); err != nil {
+		return false, err
+	}
 	// This is the fence: nothing that was listed is a later leader's, or a later ledger's.
 	if err := w.checkSeries(ctx); err != nil {
 		return false, err
@@ -143,14 +146,30 @@ func (w *Writer) needless(current, versioned objects) (objects, error) {
 	if end < w.began { // Until then, another ledger's backup may be the better one.
 		return nil, store.ErrBehind
 	}
-	needed := setOf(slices.Concat(chain, objects{c.base.object}, slices.Collect(maps.Values(c.rows))))
-	// An earlier history's series may have verdicts that a restore lost. It cannot be read here, so any removal ends it.
+	needed := setOf(slices.Concat(chain, c.baseObjects()))
+	// An earlier history's series may have verdicts whose loss the operator accepted. It cannot be read here, so any removal ends it.
 	spareEarlier := !w.removedBetween(0, c.base.rev)
 	return versioned.where(func(o object) bool {
 		ahead := o.series == w.series && o.kind == kindPiece && o.after > end // of one that is on its way
 		spared := spareEarlier && w.series.history.Replaces(o.history)
 		return !needed[o] && !ahead && !spared
 	}), nil
+}
+
+// successors returns the current objects that take the place of the needless ones.
+func (w *Writer) successors(current, needless objects) objects {
+	if len(needless) == 0 {
+		return nil
+	}
+	c := &w.compaction
+	chain, _ := current.of(w.series, kindPiece).since(c.base.last).chain(c.base.last)
+	return append(c.baseObjects(), chain.where(func(piece object) bool {
+		return slices.ContainsFunc(needless, func(o object) bool { return o.series != w.series || o.after < piece.last && piece.after < o.last })
+	})...)
+}
+
+func (c *compaction) baseObjects() objects {
+	return append(slices.Collect(maps.Values(c.rows)), c.base.object)
 }
 
 // forgetLost has the base put again if the archive lacks any of it.

@@ -27,6 +27,19 @@ const (
 	slowestRate    = 256 << 10
 )
 
+// A share is how many transfers may divide the link among them.
+type share int
+
+const (
+	alone share = 1
+	// inACrowd allows for all that ShipLog and Compact put at once.
+	inACrowd share = 2 * piecesAtOnce
+)
+
+func (s share) timeout(size int) time.Duration {
+	return requestTimeout + time.Duration(size/(slowestRate/int(s)))*time.Second
+}
+
 // ErrEnded means that the claim or the keys have changed, so that a new Writer must begin a new series.
 var ErrEnded = errors.New("the backup's series has ended")
 
@@ -49,8 +62,8 @@ type Leader struct {
 // A Writer keeps one series up to date for one term. ShipLog belongs to one goroutine and Compact to another, so that
 // a large base never holds up the log. Neither takes a lock that a save needs.
 //
-// No step makes a recovery reach less far: a snapshot is put only after its rows and packs, and an object is deleted only once a
-// listing has shown what takes its place.
+// No step makes a recovery reach less far: a snapshot is put only after its rows, its packs and the log that follows it, and an
+// object is deleted only once what takes its place has been read back.
 type Writer struct {
 	leader Leader
 	series series
@@ -65,12 +78,14 @@ type Writer struct {
 	known objects
 
 	compaction compaction
+	scrubbing  scrubbing
 	purged     atomic.Uint64
 }
 
 // NewWriter goes on from what the archive has.
 func NewWriter(ctx context.Context, leader Leader) (w *Writer, err error) {
 	w = &Writer{leader: leader, began: leader.Store.Applied().Index, compaction: compaction{rows: map[string]object{}}}
+	w.scrubbing = scrubbing{due: time.Now().Add(scrubEvery), turns: map[object]time.Time{}, sound: map[object]bool{}}
 	w.shippingAfter.Store(idle)
 	if w.series, w.key, err = leader.series(ctx); err != nil {
 		return nil, err
@@ -123,9 +138,12 @@ func (w *Writer) list(ctx context.Context) (objects, error) {
 		return nil, fmt.Errorf("list the backup: %w", err)
 	}
 	listed := parseAll(names)
+	// A name that claims entries which the ledger has yet to apply must not stop them from being shipped.
+	applied := w.leader.Store.Applied().Index
+	credible := listed.where(func(o object) bool { return o.last <= applied })
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.known = slices.Concat(listed.of(w.series, kindSnapshot), listed.of(w.series, kindPiece), w.known[before:])
+	w.known = slices.Concat(credible.of(w.series, kindSnapshot), credible.of(w.series, kindPiece), w.known[before:])
 	return listed, nil
 }
 
@@ -133,7 +151,7 @@ func (w *Writer) newObject(k kind, after, last uint64) object {
 	return object{series: w.series, kind: k, term: entry.Elections(w.leader.Term), after: after, last: last}
 }
 
-func (w *Writer) put(ctx context.Context, o object, plain []byte) error {
+func (w *Writer) put(ctx context.Context, o object, plain []byte, link share) error {
 	content, err := keyring.Seal(w.key, o.purpose(), plain)
 	if err == nil {
 		content, err = w.leader.Signer.Sign(o.purpose(), content)
@@ -141,7 +159,7 @@ func (w *Writer) put(ctx context.Context, o object, plain []byte) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(content)/slowestRate)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, link.timeout(len(content)))
 	defer cancel()
 	if err := w.leader.Archive.Put(ctx, o.name(), bytes.NewReader(content), int64(len(content))); err != nil {
 		return fmt.Errorf("put the backup's %s in the archive: %w", o.kind, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	// recountEvery bounds how long the loss of one goes unnoticed. A recovery finds the backup's keys only in the list.
 	recountEvery   = time.Minute
 	recountTimeout = 3 * time.Second
+	// Each recount also reads back so many pieces, and so much of each. Commands wait meanwhile.
+	readBackPieces, readBackBytes = 8, 4 << 10
 )
 
 func historyPrefix(founding uint64, history entry.History) string {
@@ -43,9 +46,28 @@ type ListArchiver struct {
 
 	// The series has these pieces, which end at writtenRev. Nothing was listed between that and keptRev.
 	series              listSeries
-	pieces              []string
+	pieces              []listPiece
 	writtenRev, keptRev uint64
 	recountedAt         time.Time
+	// readBack counts the pieces that have been read back, in turn.
+	readBack int
+}
+
+// A listPiece is an object as it was put. Its start has the signature of all of it.
+type listPiece struct {
+	name  string
+	size  int64
+	start []byte
+}
+
+// overwritten reports whether the archive has something else under the piece's name. A read that fails does not show that.
+func (p listPiece) overwritten(ctx context.Context, archive pack.Archive) bool {
+	object, size, err := archive.Open(ctx, p.name)
+	if err != nil || size != p.size {
+		return err == nil
+	}
+	start, err := io.ReadAll(io.NewSectionReader(object, 0, int64(len(p.start))))
+	return err == nil && !bytes.Equal(start, p.start)
 }
 
 // A listSeries is what one leader writes in one term, with one certificate.
@@ -85,7 +107,16 @@ func (a *ListArchiver) lostAPiece(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, recountTimeout)
 	defer cancel()
 	names, err := a.Purger.store.opts.Archive.List(ctx, a.series.prefix)
-	return err == nil && slices.ContainsFunc(a.pieces, func(piece string) bool { return !slices.Contains(names, piece) })
+	if err == nil && slices.ContainsFunc(a.pieces, func(piece listPiece) bool { return !slices.Contains(names, piece.name) }) {
+		return true
+	}
+	for range min(readBackPieces, len(a.pieces)) {
+		a.readBack++
+		if a.pieces[a.readBack%len(a.pieces)].overwritten(ctx, a.Purger.store.opts.Archive) {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *ListArchiver) put(ctx context.Context, note *Note, upTo uint64) error {
@@ -104,7 +135,7 @@ func (a *ListArchiver) put(ctx context.Context, note *Note, upTo uint64) error {
 	if err := archive.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
 		return fmt.Errorf("put the list of erasures in the archive: %w", err)
 	}
-	a.pieces = append(a.pieces, name)
+	a.pieces = append(a.pieces, listPiece{name, int64(len(content)), bytes.Clone(content[:min(len(content), readBackBytes)])})
 	a.writtenRev = upTo
 	if after > 0 {
 		return nil

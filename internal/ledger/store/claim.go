@@ -41,6 +41,10 @@ func (p *Purger) CheckClaim(ctx context.Context) (pack.Claim, error) {
 }
 
 func (p *Purger) checkArchive(ctx context.Context) (claim pack.Claim, holder pack.Holder, err error) {
+	record, _, err := p.store.ArchiveRecord() // first, since a later one could be ahead of the holder
+	if err != nil {
+		return claim, holder, err
+	}
 	claim, err = pack.ReadClaim(ctx, p.store.opts.Archive)
 	history, sure := p.standing()
 	if err != nil || !sure {
@@ -58,7 +62,7 @@ func (p *Purger) checkArchive(ctx context.Context) (claim pack.Claim, holder pac
 	case claim.Rev > p.store.Applied().Rev:
 		err = fmt.Errorf("the archive has been purged of erasures or expiries that this replica lacks: if the ledger has lost them, %s", TakeOver)
 	}
-	return claim, holder, cmp.Or(err, unheld)
+	return claim, holder, cmp.Or(err, unheld, p.store.checkAddress(record, claim, holder))
 }
 
 // checkPacksAreThere keeps a replica that was given the wrong bucket from moving its packs there.

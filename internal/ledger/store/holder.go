@@ -69,6 +69,20 @@ func (p *Purger) ensureHolder(ctx context.Context) error {
 // seldom is how many times as long the holder stands still in a bucket that will not delete its earlier versions.
 const seldom = 30
 
+// ErrWatching means that the holder is of an earlier epoch, and has not yet stood still for long enough.
+var ErrWatching = fmt.Errorf("%w: it waits to see that no other copy of the ledger runs", ErrBehind)
+
+// Seen returns the holder as Hold last read it, and when it was first seen so. It and Saw are for Hold's goroutine.
+func (p *Purger) Seen() (pack.Holder, time.Time) { return p.seen, p.seenAt }
+
+// Saw notes that a leader of this ledger read the holder at that time.
+func (p *Purger) Saw(holder pack.Holder, at time.Time) {
+	if holder != p.seen || at.Before(p.seenAt) {
+		p.seen = holder
+		p.seenAt = at
+	}
+}
+
 // Hold writes the end of the log to the archive. It is for the leader, and for one goroutine. If the holder is of another epoch,
 // it first waits until that has stood still for the given time.
 func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
@@ -77,9 +91,7 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 		return err
 	}
 	mark, epoch := p.store.Mark(), p.store.Applied().Epoch
-	if held != p.seen {
-		p.seen, p.seenAt = held, time.Now()
-	}
+	p.Saw(held, time.Now())
 	if held.Seldom {
 		quiet *= seldom
 	}
@@ -96,7 +108,7 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 	case afresh && p.store.copiedBefore.Load() != 0:
 		return ErrCopied
 	case afresh && stood < quiet:
-		return ErrBehind
+		return ErrWatching
 	case held.Mark() == mark || held.Seldom && stood < quiet/3:
 		return nil
 	}
@@ -113,11 +125,10 @@ const addressFile = "archive-address"
 
 // noteAddress has every removal purged again from an archive that has been moved, since it may be a copy from before some.
 func (s *Store) noteAddress() error {
-	named, ok := s.opts.Archive.(fmt.Stringer)
-	if !ok {
+	if s.ArchiveAddress() == "" {
 		return nil
 	}
-	address := "\x01" + named.String()
+	address := "\x01" + s.ArchiveAddress()
 	if noted, err := disklog.ReadFile(s.opts.FS, s.path(addressFile)); string(noted) == address || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

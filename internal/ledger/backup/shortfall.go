@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/shipping"
+	"regioncheck/internal/ledger/store"
+)
+
+// A Shortfall is what a folder is known to lack of the verdicts that its ledger saved.
+type Shortfall struct {
+	// Faults are those that ended its fetch early.
+	Faults []string
+	// ArchiveHasMore says that the archive's backup has verdicts or changes that the folder lacks.
+	ArchiveHasMore bool
+	// MissingPacks names those that it leaves to the archive, and that are not there.
+	MissingPacks []string
+}
+
+// ShortfallOf compares a backup with its archive. The lists tell which packs have expired since. Either may be nil.
+func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, lists *store.Note) (Shortfall, error) {
+	m, snap, err := readBackup(fs, dir)
+	short := Shortfall{Faults: m.Faults}
+	if err != nil || archive == nil {
+		return short, err
+	}
+	end, err := shipping.ReadEnd(ctx, archive)
+	if err != nil {
+		return short, err
+	}
+	removals, err := snap.Removals()
+	if err != nil {
+		return short, err
+	}
+	hasEnd := end.Index == 0 || end.Index <= snap.Index && entry.HistoryOf(snap.Term(end.Index)) == end.History
+	if _, err := m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+		hasEnd = hasEnd || e.GetIndex() == end.Index && position(e).History() == end.History
+		made, err := removalsIn(e)
+		removals = append(removals, made...)
+		return err
+	}); err != nil {
+		return short, err
+	}
+	short.ArchiveHasMore = !hasEnd
+	if lists != nil {
+		removals = append(removals, lists.Removals...)
+	}
+	missing, err := absentFrom(ctx, archive, leftToArchive(snap, packsIn(fs, dir), pack.NewRemovals(removals)))
+	for _, info := range missing {
+		short.MissingPacks = append(short.MissingPacks, info.Name())
+	}
+	slices.Sort(short.MissingPacks)
+	return short, err
+}

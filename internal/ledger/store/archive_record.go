@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+)
+
+// archiveKey is the entry of the catalog that holds an ArchiveRecord, as a version (1) and JSON. Earlier releases ignore it.
+const archiveKey = "ledger/archive"
+
+// An ArchiveRecord is what the ledger knows of its archive, whichever replica leads and however that was started.
+// Only the leader writes it, and only when something changes. The zero value says that the ledger has no archive.
+type ArchiveRecord struct {
+	Used bool `json:"used,omitzero"`
+	// Address is where a leader had written a holder at the entry HeldAt. Another address is of the same archive, or of
+	// a later copy, only if its holder has come that far.
+	Address string `json:"address,omitzero"`
+	HeldAt  uint64 `json:"held_at,omitzero"`
+	// BehindSinceMs is the time of the oldest entry that the backup lacked when it fell behind. It is 0 while the backup keeps up.
+	BehindSinceMs int64 `json:"behind_since_ms,omitzero"`
+	// Watch is the last wait for the holder of an earlier epoch to stand still.
+	Watch HolderWatch `json:"watch,omitzero"`
+}
+
+// A HolderWatch says when a holder was first seen, in the time of an epoch.
+type HolderWatch struct {
+	Holder  pack.Holder `json:"holder"`
+	Epoch   uint64      `json:"epoch,string"`
+	SinceMs int64       `json:"since_ms"`
+}
+
+// Txn returns the change that replaces the record of that revision.
+func (r ArchiveRecord) Txn(rev uint64) (entry.Txn, error) {
+	text, err := json.Marshal(r)
+	return entry.Txn{If: []entry.Cond{{Key: archiveKey, Rev: rev}}, Put: []entry.KV{{Key: archiveKey, Value: append([]byte{1}, text...)}}}, err
+}
+
+// ArchiveRecord returns the record as applied, and its revision.
+func (s *Store) ArchiveRecord() (r ArchiveRecord, rev uint64, _ error) {
+	row, err := s.Row(archiveKey)
+	if err != nil || row.Rev == 0 {
+		return r, 0, err
+	}
+	if len(row.Value) == 0 || row.Value[0] != 1 {
+		return r, 0, errors.New("the ledger's record of its archive needs a newer version of this program")
+	}
+	err = json.Unmarshal(row.Value[1:], &r)
+	return r, row.Rev, err
+}
+
+// Row returns one entry of the catalog, or the zero value.
+func (s *Store) Row(key string) (entry.Entry, error) {
+	rows, err := s.Scan(entry.Range{From: key, To: key + "\x00"})
+	if err != nil || len(rows.Entries) == 0 {
+		return entry.Entry{}, err
+	}
+	return rows.Entries[0], nil
+}
+
+// ArchiveAddress returns that of this replica's archive, if it has one.
+func (s *Store) ArchiveAddress() string {
+	if named, ok := s.opts.Archive.(fmt.Stringer); ok {
+		return named.String()
+	}
+	return ""
+}
+
+// checkAddress keeps a replica that was given the wrong archive from answering for the ledger's. The holder is the one written
+// under the claim, so there is none if an operator has just given this archive to the ledger.
+func (s *Store) checkAddress(record ArchiveRecord, claim pack.Claim, holder pack.Holder) error {
+	justTaken := claim.Turn > 0 && holder.Founding == 0
+	if !record.Used || record.Address == s.ArchiveAddress() || holder.Index >= record.HeldAt || justTaken {
+		return nil
+	}
+	return fmt.Errorf("the ledger's archive is %s, and %s is no copy of that: give this replica the same --archive as the others. If the archive has moved, %s",
+		record.Address, s.ArchiveAddress(), TakeOver)
+}
