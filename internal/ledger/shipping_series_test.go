@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/pack/packtest"
@@ -222,5 +223,42 @@ func TestAFolderShowsThatItsFetchEndedAtAGapOrThatAPackIsMissing(t *testing.T) {
 		shortfall, err := backup.ShortfallOf(t.Context(), tape, "/backup", s.archive, nil)
 		require.NoError(t, err)
 		require.Equal(t, backup.Shortfall{Faults: fetched.Faults, ArchiveHasMore: true, MissingPacks: []string{lost}}, shortfall)
+	})
+}
+
+// A narrow archive is behind a link of 400 kB/s, which its puts share.
+type narrow struct {
+	*packtest.Archive
+	puts atomic.Int64
+}
+
+func (a *narrow) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	const tick, bytesPerTick = 100 * time.Millisecond, 40_000
+	a.puts.Add(1)
+	defer a.puts.Add(-1)
+	for sent := int64(0); sent < size; sent += bytesPerTick / a.puts.Load() {
+		if err := sleep.For(ctx, tick); err != nil {
+			return err
+		}
+	}
+	return a.Archive.Put(ctx, name, content, size)
+}
+
+func TestABacklogIsShippedOverASlowLink(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.Nodes[0].Window = 1 << 30
+		s.Nodes[0].ScrubEvery = time.Second
+		s.restartWith(&narrow{Archive: s.archive})
+		s.archive.Fault.Store(new(func(context.Context) error { return errors.New("the bucket is down") }))
+		var last ledger.Saved
+		for range 26 << 20 / (32 << 10) {
+			large := proposal(s.Client(), "north", "ann")
+			large.Body = make([]byte, 32<<10)
+			last = save(t, s.Client(), large)
+		}
+		s.archive.Fault.Store(nil)
+		time.Sleep(100 * time.Second)
+		require.Equal(t, last.Seq, s.backedUp())
 	})
 }

@@ -96,15 +96,9 @@ func (r *Replica) serve(raw net.Conn) {
 	inlet := r.arrivals.Connect(func(payload []byte) error { return r.receive(peer.Name, payload) })
 	defer inlet.Close()
 	var lanes, cancels sync.Map
-	var vetted bool // The handshake may have come before the data folder, and its revocations, had been read.
+	read := r.unlessRevoked(peer, conn.Read)
 	for open := make(chan struct{}, maxRequests); ; {
-		f, err := conn.Read()
-		if !vetted && r.revoked.Load() != nil {
-			if r.revokes(peer.Fingerprint) {
-				break
-			}
-			vetted = true
-		}
+		f, err := read()
 		if err == nil && peer.Role == identity.Ledger && (f.Kind == rpc.KindPeer || f.Kind == rpc.KindAppend) {
 			fromReplica = fromReplica || f.Kind == rpc.KindPeer
 			if err = inlet.Take(time.Now(), f); err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,8 @@ import (
 const (
 	pieceBytes   = 8 << 20
 	piecesAtOnce = 4
+	// If one piece takes under quickPut, so many can share the link and each end in the time that it would have alone.
+	quickPut = 5 * time.Second
 	// mergeAt is how many small pieces are shipped again as one, so that a quiet ledger's do not pile up.
 	mergeAt = 16
 	// perEntry is what a piece's size counts beside each entry's data, as the store does. It is more than a frame's header.
@@ -39,21 +42,27 @@ func (w *Writer) ShipLog(ctx context.Context) error {
 	return w.ship(ctx, shipped, applied)
 }
 
-// ship puts the entries after one index and up to another.
+// ship puts the entries after one index and up to another. Pieces that shared a slow link would all run out of time
+// together, so they go one by one until one has been quick.
 func (w *Writer) ship(ctx context.Context, after, last uint64) error {
 	puts, putting := errgroup.WithContext(ctx)
 	puts.SetLimit(piecesAtOnce)
-	for first := after; after < last && putting.Err() == nil; {
+	var quickLink bool
+	for after < last && putting.Err() == nil {
 		piece, frames, err := w.readPiece(after, last)
 		if err != nil {
 			return errors.Join(err, puts.Wait())
 		}
-		link := inACrowd
-		if piece.after == first && piece.last == last {
-			link = alone
-		}
-		puts.Go(func() error { return w.put(ctx, piece, frames, link) })
 		after = piece.last
+		if quickLink {
+			puts.Go(func() error { return w.put(ctx, piece, frames, alone) })
+			continue
+		}
+		began := time.Now()
+		if err := w.put(ctx, piece, frames, alone); err != nil {
+			return err
+		}
+		quickLink = time.Since(began) < quickPut
 	}
 	return errors.Join(puts.Wait(), ctx.Err())
 }
