@@ -204,7 +204,7 @@ func TestEveryChangeIsLoggedObeysARevocationAndIsMadeOnce(t *testing.T) {
 	c.do("DELETE /v1/regions/{name}/versions/{hash}", "", "own", uploaded.Versions[2].Hash)
 	c.do("PUT /v1/regions/{name}/recheck", api.Recheck{SpeedKmh: 105, MaxSeconds: 1200}, "own")
 	c.do("DELETE /v1/regions/{name}/recheck", "", "own")
-	c.do("PUT /v1/regions/{name}/zones", `{"type":"Feature","properties":{"name":"all"},"geometry":`+narrow+`}`, "own")
+	c.do("PUT /v1/regions/{name}/zones", strings.Replace(narrow, `"centre"`, `"name":"all","centre"`, 1), "own")
 	c.do("DELETE /v1/regions/{name}/zones", "", "own")
 
 	servers := []api.Server{{Name: "a", Placement: api.Placement{Region: "wide", Site: "here", Position: api.Point{Lat: 10, Lon: 10}}}}
