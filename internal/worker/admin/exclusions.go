@@ -70,11 +70,7 @@ func (s *service) putExclusionZones(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	border, err := s.currentBorder(r)
-	if err != nil {
-		return nil, err
-	}
-	parsed, err := s.parseBody(r, border, region.Options{Where: query["where"], Layer: query.Get("layer"), NameBy: cmp.Or(query.Get("name_by"), "name")})
+	parsed, err := s.parseBody(r, region.Options{Where: query["where"], Layer: query.Get("layer"), NameBy: cmp.Or(query.Get("name_by"), "name")})
 	if err != nil {
 		return nil, err
 	}

@@ -164,13 +164,19 @@ func (s *service) parseUpload(r *web.Request) (*upload.Parsed, error) {
 		}
 		options.Centre = &centre
 	}
-	return s.parseBody(r, nil, options)
+	return s.parseBody(r, options)
 }
 
-func (s *service) parseBody(r *web.Request, border []byte, options region.Options) (*upload.Parsed, error) {
+func (s *service) parseBody(r *web.Request, options region.Options) (*upload.Parsed, error) {
 	body, err := r.ReadBody(region.MaxBytes)
 	if err != nil {
 		return nil, err
+	}
+	var border []byte
+	if options.NameBy != "" {
+		if border, err = s.currentBorder(r); err != nil {
+			return nil, err
+		}
 	}
 	var parsed upload.Parsed
 	err = r.Untimed(func(ctx context.Context) (err error) {
