@@ -1915,6 +1915,21 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/peer-sync:
+    post:
+      operationId: peerSync
+      tags: [nodes]
+      summary: Have another coordinator read the latest settings before a change is answered
+      security: [{nodeCertificate: []}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {type: object}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/peer-doubt/{name}:
     post:
       operationId: peerDoubt

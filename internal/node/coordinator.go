@@ -22,6 +22,7 @@ import (
 	"regioncheck/internal/coordinator/console"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/coordinator/spread"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger/store"
@@ -42,7 +43,7 @@ const (
 	openPause   = 100 * time.Millisecond
 )
 
-// parts are what a coordinator's routes share. A worker has no roster, reach or ready.
+// parts are what a coordinator's routes share. A worker has no roster, reach, spreader or ready.
 type parts struct {
 	ledger   datedLedger
 	catalog  *catalog.Catalog
@@ -50,6 +51,7 @@ type parts struct {
 	ring     *keyring.Ring
 	roster   *roster.Roster
 	reach    *reach.Monitor
+	spreader *spread.Spreader
 	ready    func() error
 }
 
@@ -101,6 +103,9 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	client.GuardAbsences(ctx, func(ctx context.Context) { p.roster.Witness().Relearn(ctx, n.otherCoordinators(p)) })
+	p.spreader = spread.New(n.id, p.catalog)
+	defer p.spreader.Close()
+	p.spreader.Notice()
 	defer background(ctx, client.Attend)()
 	defer background(ctx, p.catalog.Follow)()
 	defer background(ctx, keepList)()
@@ -137,7 +142,10 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	}()
 	serving, stopServing := n.afterNotice(ctx)
 	defer stopServing()
-	return p.eachSnapshot(serving, p.apply)
+	return p.eachSnapshot(serving, func(snapshot *catalog.Snapshot) error {
+		p.spreader.Notice()
+		return p.apply(snapshot)
+	})
 }
 
 // eachSnapshot applies the catalog as it changes, until ctx ends.
@@ -204,6 +212,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	go checks.KeepWarm(ctx)
 	go checks.FindOutliers(ctx, n.Log)
 	p.reach.Mount(router)
+	p.spreader.Mount(router)
 	sight := func() reach.Sight { return checks.Sight(ready() == nil) }
 	reach.MountSight(router, sight)
 	go p.reach.Compare(ctx, sight)

@@ -74,6 +74,7 @@ func TestAVerifiersKeysOpenNothingElse(t *testing.T) {
 		require.Equal(t, http.StatusUnauthorized, c.statusFor(id, route), route)
 	}
 	require.Equal(t, http.StatusForbidden, c.statusFor(id, "POST /v1/peer-health"))
+	require.Equal(t, http.StatusForbidden, c.statusFor(id, "POST /v1/peer-sync"))
 	require.Equal(t, http.StatusForbidden, c.statusFor(id, "POST /v1/peer-doubt/v1"))
 
 	// Its folder holds one secret, which is none of the keys that sign verdicts.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -15,11 +16,12 @@ import (
 
 // Snapshot is the catalog at one revision. Neither it nor its entries may be changed.
 type Snapshot struct {
-	catalog    *Catalog
-	rev        uint64
-	tables     map[string]table
-	superseded chan struct{}
-	waiting    sync.Map // each Redo's values, once they are decoded
+	catalog      *Catalog
+	rev          uint64
+	tables       map[string]table
+	superseded   chan struct{}
+	termsChanged time.Time
+	waiting      sync.Map // each Redo's values, once they are decoded
 }
 
 type table struct {
@@ -50,6 +52,10 @@ func (s *Snapshot) with(changes ledger.Changes) (*Snapshot, error) {
 	next := &Snapshot{catalog: s.catalog, rev: changes.Rev, tables: map[string]table{}, superseded: make(chan struct{})}
 	if !changes.Full {
 		maps.Copy(next.tables, s.tables)
+	}
+	next.termsChanged = s.termsChanged
+	if s.termsChangeWith(changes) {
+		next.termsChanged = time.Now()
 	}
 	rowsOf := func(kind string) *btree.Map[string, row] {
 		if old := next.tables[kind]; old.rows == nil {

@@ -74,6 +74,12 @@ func (v *Verifier) Doubt(tx *Tx) {
 	}
 }
 
+// RemoveVerifier takes a verifier out of the fleet. That voids its reports, also in verdicts that are about to be saved.
+func RemoveVerifier(tx *Tx, name string) {
+	Verifiers.Delete(tx, name)
+	tx.VoidJudgements()
+}
+
 // Listing is a verifier's key and position. Only Revoked ever changes.
 type Listing struct {
 	api.Listing

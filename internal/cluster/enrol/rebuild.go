@@ -34,7 +34,7 @@ func Rebuild(tx *catalog.Tx, keys *keyring.Encrypted, nodes []Node, sameAuthorit
 			starts.Delete(tx, name)
 		}
 		if old.Role() == identity.Verifier && (successor < 0 || nodes[successor].Role() != identity.Verifier) {
-			catalog.Verifiers.Delete(tx, name)
+			catalog.RemoveVerifier(tx, name)
 		}
 	}
 	for id := range tokens.All(before, "") {

@@ -128,7 +128,7 @@ func (r *Registry) endNode(tx *catalog.Tx, ended endedNode) error {
 	listing, _ := catalog.Listings.Read(tx, verifier.Listing)
 	switch {
 	case verifies && node.Role() != identity.Verifier:
-		catalog.Verifiers.Delete(tx, ended.Name)
+		catalog.RemoveVerifier(tx, ended.Name)
 	case verifies && listing.Key != sig.PublicKey(node.PublicKey).String():
 		return r.putWithKey(tx, node, true)
 	case reads && node.Role() != identity.Coordinator:

@@ -145,7 +145,7 @@ func (r *Registry) remove(tx *catalog.Tx, node Node) error {
 	dropTokensOf(tx, name)
 	switch node.Role() {
 	case identity.Verifier:
-		catalog.Verifiers.Delete(tx, name)
+		catalog.RemoveVerifier(tx, name)
 	case identity.Coordinator:
 		return r.dropReader(tx, name)
 	}

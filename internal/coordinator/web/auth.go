@@ -121,8 +121,8 @@ func (r *Request) ConfirmKey(ctx context.Context) error {
 // mayAnswer refuses the answer of a request whose key was revoked while it was open.
 func (r *Request) mayAnswer(ctx context.Context, to route) error {
 	switch {
-	case to.scope == Public || to.forwarded || r.changed:
-		return nil // The worker answers for a forwarded request, and a change was saved only if the key held.
+	case to.scope == Public || to.forwarded:
+		return nil // The worker answers for a forwarded request.
 	case to.scope == api.ScopeCheck || to.scope == LastKnownKey:
 		return r.keyHoldsIn(r.catalog.Snapshot()) // These cannot wait for the ledger.
 	}

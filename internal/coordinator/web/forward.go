@@ -94,9 +94,8 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Kept
 				if answer.Close {
 					hangUp()
 				}
-				// The caller's next ask must see its change.
 				if r.Method != http.MethodGet && answer.StatusCode == http.StatusOK {
-					if _, err := rt.catalog.Sync(ctx); err != nil {
+					if err := rt.afterForwardedChange(ctx, r); err != nil {
 						return err
 					}
 				}
@@ -122,6 +121,15 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Kept
 	for pattern, scope := range worker.routes {
 		rt.add(pattern, route{scope: scope, pool: open, forwarded: true, handle: forward})
 	}
+}
+
+// afterForwardedChange returns once the caller's next ask would see what the worker may have changed. A request with
+// no API key is an agent's, and changes no terms.
+func (rt *Router) afterForwardedChange(ctx context.Context, r *Request) error {
+	if _, err := rt.catalog.Sync(ctx); err != nil || r.Key == nil {
+		return err
+	}
+	return rt.AfterChange(ctx)
 }
 
 // hangUpGently has the server close the connection half a second after its answer. If it closed at once on a body that is

@@ -35,6 +35,8 @@ const requestTimeout = 10 * time.Second
 type Router struct {
 	// Log gets a line for each change.
 	Log *slog.Logger
+	// AfterChange is called once the catalog shows a request's change. The answer waits for it.
+	AfterChange func(context.Context) error
 
 	mux     *http.ServeMux
 	catalog *catalog.Catalog
@@ -70,6 +72,7 @@ type Request struct {
 // NewRouter returns a router with no routes.
 func NewRouter(c *catalog.Catalog) *Router {
 	rt := &Router{Log: slog.Default(), mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
+	rt.AfterChange = func(context.Context) error { return nil }
 	rt.streams.open = semaphore.NewWeighted(allStreams)
 	rt.streams.ending, rt.streams.end = context.WithCancel(context.Background())
 	return rt
@@ -179,6 +182,9 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 	}
 	if err := to.handle(e, r); err != nil {
 		return err
+	}
+	if r.changed { // It was saved only if the key held.
+		return rt.AfterChange(plain.Context())
 	}
 	return r.mayAnswer(plain.Context(), to)
 }
