@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"cmp"
+	"net"
 	"slices"
 
 	"regioncheck/api"
@@ -22,7 +23,14 @@ func CheckEdit(old, spec api.NodeSpec) error {
 	return CheckSpec(spec)
 }
 
-// Edit changes what is said of a node, which hears of it at its next check-in. A verifier with a new position is
+// Moves reports whether a verifier's new description may be of another place than the one that was surveyed.
+func Moves(old, spec api.NodeSpec) bool {
+	oldHost, _, _ := net.SplitHostPort(old.Address) // CheckSpec has passed both.
+	host, _, _ := net.SplitHostPort(spec.Address)
+	return old.Position != spec.Position || old.ErrorKm != spec.ErrorKm || oldHost != host
+}
+
+// Edit changes what is said of a node, which hears of it at its next check-in. A verifier that Moves is
 // surveyed again, and a node with new host names gets a new certificate.
 func Edit(tx *catalog.Tx, spec api.NodeSpec) error {
 	node, err := Read(tx, spec.Name)
@@ -47,7 +55,7 @@ func Edit(tx *catalog.Tx, spec api.NodeSpec) error {
 	Nodes.Put(tx, spec.Name, node)
 	if node.Role() == identity.Verifier {
 		settings, _ := catalog.Cluster.Get(tx.Snapshot(), catalog.SettingsID)
-		list(tx, &node, settings)
+		list(tx, &node, settings, false)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func putFounders(tx *catalog.Tx, nodes []Node, settings *catalog.Settings) {
 		Nodes.Put(tx, node.Spec.Name, node)
 		if node.Role() == identity.Verifier {
 			node.Spec.Metro = metros.Of(node.Spec.Metro) // The snapshot has none of the others yet.
-			list(tx, &node, settings)
+			list(tx, &node, settings, true)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func TestAMetroIsListedInOneSpelling(t *testing.T) {
 		return nil
 	}))
 	require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
-		list(tx, &nodes[4], settings)
+		list(tx, &nodes[4], settings, false)
 		return nil
 	}))
 	var listed []string

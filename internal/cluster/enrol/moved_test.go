@@ -17,7 +17,7 @@ func TestOnlyANewPositionVoidsAVerifiersReportsAndSaves(t *testing.T) {
 	c, node := catalog.New(store), Node{Spec: api.NodeSpec{Name: "den-1"}, PublicKey: make([]byte, 32)}
 	relist := func() (doubted, fenced bool) {
 		require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
-			list(tx, &node, &catalog.Settings{Lab: true})
+			list(tx, &node, &catalog.Settings{Lab: true}, false)
 			return nil
 		}))
 		v, _ := catalog.Verifiers.Get(c.Snapshot(), "den-1")

@@ -120,15 +120,24 @@ func Issue(keys *keyring.Keys, spec api.NodeSpec, key *ecdsa.PublicKey) (*x509.C
 	return authority.Issue(identity.Role(spec.Role), spec.Name, publicHosts(spec), key)
 }
 
-// list stores a verifier's place in the fleet. What the survey has found of it holds as long as
-// its position does.
-func list(tx *catalog.Tx, node *Node, settings *catalog.Settings) {
+// list stores a verifier's place in the fleet. The survey has passed one machine in one place, so another machine, address
+// or position starts on probation. A quarantine ends only with a listing that allows some place which the old one did not.
+func list(tx *catalog.Tx, node *Node, settings *catalog.Settings, newMachine bool) {
 	spec := node.Spec
 	verifier, known := catalog.Verifiers.Read(tx, spec.Name)
-	if old, _ := catalog.Listings.Get(tx.Snapshot(), verifier.Listing); !known || old.Position != spec.Position || old.ErrorKm != spec.ErrorKm {
+	restarts := !known
+	if old, _ := catalog.Listings.Get(tx.Snapshot(), verifier.Listing); verifier.Standing == catalog.SetAside {
+		restarts = old.Position != spec.Position || old.ErrorKm < spec.ErrorKm
+	} else if known {
+		restarts = newMachine || Moves(api.NodeSpec{Position: old.Position, ErrorKm: old.ErrorKm, Address: verifier.UDP}, spec)
+	}
+	if restarts {
 		verifier.Doubt(tx)
 		verifier.SetStanding(tx, settings.FirstStanding(spec.PeerUDP))
 		verifier.Note = ""
+	}
+	if newMachine || !known {
+		catalog.ForgetDisputes(tx, spec.Name)
 	}
 	verifier.UDP, verifier.WebSocket, verifier.PeerUDP = spec.Address, spec.WebSocket, spec.PeerUDP
 	verifier.Country = spec.Country

@@ -117,7 +117,7 @@ func (r *Registry) putWithKey(tx *catalog.Tx, node Node, ousts bool) error {
 	switch node.Role() {
 	case identity.Verifier:
 		settings, _ := catalog.Cluster.Get(tx.Snapshot(), catalog.SettingsID)
-		list(tx, &node, settings)
+		list(tx, &node, settings, ousts)
 	case identity.Coordinator:
 		return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
 			if ousts {

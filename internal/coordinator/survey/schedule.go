@@ -41,6 +41,12 @@ type appointment struct {
 	RetryMs int64 `json:"retry_ms,omitzero"`
 }
 
+// isFor reports whether the appointment was made for the verifier as it is now. One with a longer wait than probation
+// allows is from when it was active.
+func (a *appointment) isFor(m *member, run uint64) bool {
+	return a.Listing == m.listing && a.Run == run && (m.Standing == catalog.Active || a.RetryMs <= longestProbationRetry.Milliseconds())
+}
+
 // due returns as many verifiers that are up and due as can be surveyed well within a claim. Those on
 // probation come first, then those that have changed, and otherwise there is no fixed order.
 func (f *fleet) due(s *catalog.Snapshot, nowMs int64) []*member {
@@ -48,7 +54,7 @@ func (f *fleet) due(s *catalog.Snapshot, nowMs int64) []*member {
 	for name, m := range f.members {
 		run, up := m.run()
 		a, booked := appointments.Get(s, name)
-		same := booked && a.Listing == m.listing && a.Run == run
+		same := booked && a.isFor(m, run)
 		switch {
 		case !up || same && nowMs < a.DueMs:
 		case m.Standing != catalog.Active:
@@ -69,7 +75,7 @@ func (f *fleet) claim(tx *catalog.Tx, nowMs int64) []*member {
 	subjects := f.due(tx.Snapshot(), nowMs)
 	for _, m := range subjects {
 		a, _ := appointments.Read(tx, m.Verifier)
-		if run, _ := m.run(); a.Listing != m.listing || a.Run != run {
+		if run, _ := m.run(); !a.isFor(m, run) {
 			a = appointment{Listing: m.listing, Run: run}
 		}
 		a.DueMs = nowMs + claimLife.Milliseconds()

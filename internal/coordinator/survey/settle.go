@@ -13,27 +13,16 @@ import (
 // faults, years apart, from adding up against an honest verifier.
 const disputeLife = 24 * time.Hour
 
-// disputes are the conflicts that have set nobody aside, kept by "timer/prover".
-var disputes = catalog.NewKind[dispute]("dispute").Unlisted()
+func tripOf(d *catalog.Dispute) Trip { return Trip{d.Timer, d.Prover, time.Duration(d.RTTNanos)} }
 
-type dispute struct {
-	Timer         string `json:"timer"`
-	TimerListing  string `json:"timer_listing"`
-	Prover        string `json:"prover"`
-	ProverListing string `json:"prover_listing"`
-	RTTNanos      int64  `json:"rtt_ns"`
-	SeenMs        int64  `json:"seen_ms"`
-}
-
-func (d *dispute) trip() Trip { return Trip{d.Timer, d.Prover, time.Duration(d.RTTNanos)} }
-
-// stillListed drops what was measured of verifiers whose listing has changed since.
+// stillListed drops what was measured of verifiers whose listing has changed since. A sighting that would lose a conflict
+// that way is dropped whole, so that the rest of it ends no probation.
 func (f *fleet) stillListed(sightings []sighting, measured *fleet) (kept []sighting) {
+	outdated := func(t Trip) bool { return !f.has(t.Timer, measured.members[t.Timer].listing) }
 	for _, s := range sightings {
-		if f.has(s.Verifier, s.listing) {
-			s.trips = slices.DeleteFunc(slices.Clone(s.trips), func(t Trip) bool {
-				return !f.has(t.Timer, measured.members[t.Timer].listing)
-			})
+		losesConflict := slices.ContainsFunc(s.trips, func(t Trip) bool { return outdated(t) && measured.impossible(t) })
+		if f.has(s.Verifier, s.listing) && !losesConflict {
+			s.trips = slices.DeleteFunc(slices.Clone(s.trips), outdated)
 			kept = append(kept, s)
 		}
 	}
@@ -45,7 +34,7 @@ func (f *fleet) stillListed(sightings []sighting, measured *fleet) (kept []sight
 func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[string]Finding {
 	open, trips := f.openDisputes(tx.Snapshot(), sightings, nowMs), []Trip(nil)
 	for _, d := range open {
-		trips = append(trips, d.trip())
+		trips = append(trips, tripOf(&d))
 	}
 	sighted, early := map[string]bool{}, map[string]bool{}
 	for _, s := range sightings {
@@ -92,18 +81,23 @@ func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[st
 	return changed
 }
 
-// openDisputes returns the stored disputes that still stand, and the new conflicts.
-func (f *fleet) openDisputes(s *catalog.Snapshot, sightings []sighting, nowMs int64) map[string]dispute {
-	open := map[string]dispute{}
-	for id, d := range disputes.All(s, "") {
-		if f.has(d.Timer, d.TimerListing) && f.has(d.Prover, d.ProverListing) && nowMs-d.SeenMs < disputeLife.Milliseconds() {
-			open[id] = *d
+// openDisputes returns the stored disputes that still stand, and the new conflicts. Each stored trip is judged again by
+// the listings that its two machines have now, so only a change that makes it possible ends its dispute.
+func (f *fleet) openDisputes(s *catalog.Snapshot, sightings []sighting, nowMs int64) map[string]catalog.Dispute {
+	open := map[string]catalog.Dispute{}
+	for id, d := range catalog.Disputes.All(s, "") {
+		timer, prover := f.members[d.Timer], f.members[d.Prover]
+		if timer != nil && prover != nil && f.impossible(tripOf(d)) && nowMs-d.SeenMs < disputeLife.Milliseconds() {
+			kept := *d
+			kept.TimerListing = timer.listing
+			kept.ProverListing = prover.listing
+			open[id] = kept
 		}
 	}
 	for _, s := range sightings {
 		for _, t := range s.trips {
 			if f.impossible(t) {
-				open[t.Timer+"/"+t.Prover] = dispute{
+				open[t.Timer+"/"+t.Prover] = catalog.Dispute{
 					Timer: t.Timer, TimerListing: f.members[t.Timer].listing, Prover: t.Prover, ProverListing: s.listing,
 					RTTNanos: int64(t.RTT), SeenMs: nowMs,
 				}
@@ -114,18 +108,18 @@ func (f *fleet) openDisputes(s *catalog.Snapshot, sightings []sighting, nowMs in
 }
 
 // saveDisputes makes the catalog hold the open disputes that the findings have not ended.
-func saveDisputes(tx *catalog.Tx, open map[string]dispute, findings map[string]Finding) {
+func saveDisputes(tx *catalog.Tx, open map[string]catalog.Dispute, findings map[string]Finding) {
 	for id, d := range open {
 		if findings[d.Timer].Standing == catalog.SetAside || findings[d.Prover].Standing == catalog.SetAside {
 			delete(open, id)
-		} else if stored, _ := disputes.Read(tx, id); stored != d {
-			disputes.Put(tx, id, d)
+		} else if stored, _ := catalog.Disputes.Read(tx, id); stored != d {
+			catalog.Disputes.Put(tx, id, d)
 		}
 	}
-	for id := range disputes.All(tx.Snapshot(), "") {
+	for id := range catalog.Disputes.All(tx.Snapshot(), "") {
 		if _, stands := open[id]; !stands {
-			disputes.Read(tx, id)
-			disputes.Delete(tx, id)
+			catalog.Disputes.Read(tx, id)
+			catalog.Disputes.Delete(tx, id)
 		}
 	}
 }

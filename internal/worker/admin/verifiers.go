@@ -106,6 +106,7 @@ func (s *service) resurvey(r *web.Request) (any, error) {
 			return nil, api.Refuse(api.CodeConflict, "%s is not set aside", name)
 		}
 		verifier.Standing, verifier.Note = catalog.Probation, ""
+		catalog.ForgetDisputes(tx, name) // The operator has moved the machine, so its earlier round trips say nothing.
 		tx.Describe("put the verifier %s back on probation", name)
 		catalog.Verifiers.Put(tx, name, verifier)
 		return done{}, nil

@@ -81,7 +81,7 @@ func (s *service) editNode(r *web.Request) (any, error) {
 		takeTurn(tx)
 		old, _ := enrol.Nodes.Read(tx, spec.Name)
 		err := enrol.Edit(tx, spec)
-		if err == nil && (old.Spec.Position != spec.Position || old.Spec.ErrorKm != spec.ErrorKm) {
+		if err == nil && enrol.Moves(old.Spec, spec) {
 			err = s.checkInterruption(r, tx, spec.Name)
 		}
 		return done{}, err
