@@ -108,4 +108,12 @@ func (c *Client) Absent() bool {
 	return c.absences.held() || c.absences.underWay(time.Now())
 }
 
+// InNewHistory reports whether an operator has forced or restored the ledger since it last answered this client.
+func (c *Client) InNewHistory() bool {
+	own := c.memory.latest()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.view.History.Replaces(own.History())
+}
+
 func (a *absences) held() bool { return a.vouched != a.ended }

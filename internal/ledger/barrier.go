@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,10 +17,10 @@ import (
 // A barrier keeps a coordinator from using a reply that a recovery may have overlooked. A reply counts only if
 //
 //   - the barrier was down from the request until the reply's mark was noted, and
-//   - the log listed this coordinator at that mark, and has done so ever since.
+//   - the log listed this run of the coordinator at that mark, and has done so ever since.
 //
-// The barrier is up at each start and after each promise. It comes down when an entry that was asked for afterwards has been committed.
-// Only a client that keeps its marks has one.
+// The barrier is up at each start and after each promise. It comes down when an entry that was asked for afterwards has been committed,
+// by a leader that has taken up the fence. Only a client that keeps its marks has one.
 type barrier struct {
 	wake chan struct{} // asks for a check-in at once
 	// wanted is set by the first request. Until then the coordinator may still be learning others' marks.
@@ -30,9 +29,9 @@ type barrier struct {
 	mu sync.Mutex
 	// raised counts the start and the promises, and passed is how many of them a commit has followed.
 	raised, passed uint64
-	// list is at or past that of every mark that has been noted. It and ticket are kept with the marks.
-	list    entry.Coordinators
-	ticket  uint64
+	// list is at or past that of every mark that has been noted. It and the pledge are kept with the marks.
+	list entry.Coordinators
+	pledge
 	changed chan struct{} // closes at each check-in's reply
 }
 
@@ -44,9 +43,26 @@ func (c *Client) guard() *barrier {
 	return nil
 }
 
-// open reports whether the named coordinator's requests may go. It needs the lock.
-func (b *barrier) open(name string) bool {
-	return b.passed == b.raised && (!b.list.Exists() || b.list.Serves(name, b.list.At))
+// run returns the number under which the log lists this run of the coordinator.
+func (c *Client) run() uint64 {
+	if !entry.Promising.On(c.id.Version.Active()) {
+		return 0
+	}
+	return c.number | 1
+}
+
+// mayServe reports whether a list lets this run serve.
+func (c *Client) mayServe(list entry.Coordinators) bool {
+	return !list.Exists() || list.Serves(c.id.Name, c.run(), list.At)
+}
+
+// open reports whether requests may go. It needs the barrier's lock.
+func (c *Client) open(b *barrier) bool { return b.passed == b.raised && c.mayServe(b.list) }
+
+func (b *barrier) pledged() pledge {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.pledge
 }
 
 // awaitCheckIns returns nil once done is true, which it calls under the barrier's lock.
@@ -69,9 +85,8 @@ func (c *Client) awaitCheckIns(ctx context.Context, b *barrier, abort <-chan str
 		case <-c.closed:
 			return ErrClosed
 		case <-ctx.Done():
-			if list.Exists() && !list.Serves(c.id.Name, list.At) {
-				return fmt.Errorf("this coordinator was away or is new, and can serve once every replica runs, or another of %s: %w",
-					strings.Join(list.Names(), ", "), c.gaveUp(ctx))
+			if slices.ContainsFunc(list.Members, func(m entry.Listed) bool { return m.Name == c.id.Name && m.Joining }) {
+				return fmt.Errorf("this coordinator is new, and can serve once every replica runs, or an earlier coordinator: %w", c.gaveUp(ctx))
 			}
 			return c.gaveUp(ctx)
 		}
@@ -93,7 +108,7 @@ func (c *Client) awaitOpen(ctx context.Context, abort <-chan struct{}, kind rpc.
 	}
 	err = c.awaitCheckIns(ctx, b, abort, func() bool {
 		raised = b.raised
-		return kind == rpc.KindCheckIn || b.open(c.id.Name)
+		return kind == rpc.KindCheckIn || c.open(b)
 	})
 	return raised, err
 }
@@ -124,7 +139,7 @@ func (c *Client) admitReply(ctx context.Context, abort <-chan struct{}, raised u
 		if listed && (b.list.At.Behind(at) || b.list.At.History() != at.History()) {
 			return false
 		}
-		if !listed || b.list.Serves(c.id.Name, at) {
+		if !listed || b.list.Serves(c.id.Name, c.run(), at) {
 			c.memory.note(reply.Marks[0], had)
 			outcome = nil
 		}
@@ -169,9 +184,10 @@ func (c *Client) checkIn(ctx context.Context, k *keptMarks) {
 		case <-ctx.Done():
 			return
 		}
-		request := entry.CheckIn{Name: c.id.Name, Kept: k.latest().Position}
+		request := entry.CheckIn{Name: c.id.Name, Number: c.run(), Kept: k.latest().Position}
 		b.mu.Lock()
-		if request.Ticket = b.ticket; b.passed != b.raised {
+		request.Ticket, request.Fence = b.ticket, b.fence
+		if b.passed != b.raised {
 			request.Barrier = b.raised
 		}
 		b.mu.Unlock()
@@ -182,18 +198,18 @@ func (c *Client) checkIn(ctx context.Context, k *keptMarks) {
 		switch pause = tellEvery; {
 		case errors.Is(err, rpc.ErrElsewhere): // It has paused already.
 			pause = 0
-		case b.anyJoining(c.id.Name): // That waits for a mark to be kept and reported.
+		case c.anyJoining(b): // That waits for a mark to be kept and reported.
 			nudge(k.wake)
 			pause = retryPause
 		}
 	}
 }
 
-// anyJoining reports whether the named coordinator, or another, is waiting to serve.
-func (b *barrier) anyJoining(name string) bool {
+// anyJoining reports whether this coordinator, or another, is waiting to serve.
+func (c *Client) anyJoining(b *barrier) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !b.open(name) || slices.ContainsFunc(b.list.Members, func(m entry.Listed) bool { return m.Joining })
+	return !c.open(b) || slices.ContainsFunc(b.list.Members, func(m entry.Listed) bool { return m.Joining })
 }
 
 // cover returns nil once a reply that counts has been at or past another client's mark, which must have been required.
@@ -206,20 +222,26 @@ func (c *Client) cover(ctx context.Context, mark entry.Mark) error {
 	defer cancel()
 	return c.awaitCheckIns(ctx, b, nil, func() bool {
 		required, _ := c.memory.recall()
-		return !slices.Contains(required[1:], mark) && (!b.list.Exists() || b.list.Serves(c.id.Name, b.list.At))
+		return !slices.Contains(required[1:], mark) && c.mayServe(b.list)
 	})
 }
 
 // appendNote appends the note of PromisesFile. At cluster version 1 that is nothing.
-func (b *barrier) appendNote(note []byte) (_ []byte, ticket uint64) {
+func (b *barrier) appendNote(note []byte) ([]byte, pledge) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.list.Exists() || b.ticket != 0 {
 		note = b.list.Append(codec.AppendUvarints(note, b.ticket))
 	}
-	return note, b.ticket
+	if len(b.fence.Runs) > 0 { // Only a promise makes one, so the cluster version allows it.
+		note = b.fence.Append(note)
+	}
+	return note, b.pledge
 }
 
 func (b *barrier) readNote(r *codec.Reader) {
 	b.ticket, b.list = r.Uvarint(), entry.ReadCoordinators(r)
+	if r.Len() > 0 {
+		b.fence = entry.ReadFence(r)
+	}
 }

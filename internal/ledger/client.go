@@ -32,6 +32,8 @@ type Client struct {
 	closed chan struct{}
 	memory memory
 	kept   atomic.Pointer[keptMarks]
+	// hearsMost is GuardPromises's.
+	hearsMost atomic.Pointer[func(context.Context) bool]
 	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.
 	answered atomic.Bool
 	// hinderedAt is when its own route or disk was last seen to be slow.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
@@ -21,7 +22,7 @@ import (
 
 // MarksFile is where a coordinator keeps its marks, in its credentials folder.
 // The note is a version (1), its own marks, the latest of another's that the ledger has yet to show, and AppendOwner's list.
-// PromisesFile has a version (1), and its barrier's ticket and list. It is written first, so its list is never behind the marks.
+// PromisesFile has a version (1), and its barrier's ticket, list and any fence. It is written first, so its list is never behind the marks.
 const (
 	MarksFile    = "ledger-marks"
 	PromisesFile = "ledger-promises"
@@ -49,7 +50,8 @@ type keptMarks struct {
 	log    *slog.Logger
 	wake   chan struct{}
 
-	barrier barrier
+	barrier  barrier
+	refusals rate.Sometimes // of promises, for the log
 
 	// These belong to the writer. against counts the writes in a row that contradict slow.
 	file, promises notefile.Mending
@@ -63,7 +65,7 @@ type keptMarks struct {
 	mu sync.Mutex
 	// own is the latest of the client's own marks that is on disk, and told the latest of any.
 	own, told entry.Mark
-	ticket    uint64 // the barrier's, as it is on disk
+	pledge    pledge // the barrier's, as it is on disk
 	// numbered has, for each tenant, a verdict's number that own is known to be past.
 	numbered map[string]uint64
 	changed  chan struct{} // closes when a write ends or hangs
@@ -77,6 +79,7 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		file: notefile.Mending{Disk: disk, Path: path, Version: marksVersion, Log: log},
 	}
 	k.barrier = barrier{wake: make(chan struct{}, 1), raised: 1, changed: make(chan struct{})}
+	k.refusals.Interval = 10 * time.Second
 	var foreign error
 	if err := k.file.Open(func(r *codec.Reader) { foreign = k.read(r) }); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", err)
@@ -231,14 +234,14 @@ func (k *keptMarks) write() {
 	if told.Compare(latest) > 0 {
 		others = []entry.Mark{told}
 	}
-	promises, ticket := k.barrier.appendNote(nil)
+	promises, pledged := k.barrier.appendNote(nil)
 	note := AppendOwner(entry.AppendMarks(entry.AppendMarks(nil, own), others), k.id)
 	err := k.sync(promises, note, latest != k.own || told != k.told)
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err == nil {
-		k.own, k.told, k.ticket = latest, told, ticket
+		k.own, k.told, k.pledge = latest, told, pledged
 	}
 	k.announce(err)
 }

@@ -3,15 +3,35 @@ package ledger
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
-	"regioncheck/internal/base/machine"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
 
-var errNoWord = errors.New("this coordinator does not know what it may have returned")
+var (
+	errLedElsewhere = errors.New("a replica that is taken for absent has a leader")
+	errOutnumbered  = errors.New("most verifiers are out of reach, and may be with a copy of this coordinator")
+)
+
+// GuardPromises has the client promise beside an absent replica only while hearsMost says that most verifiers answer it.
+// A copy of this coordinator that has started beside that replica needs half of them, so the two cannot both go on.
+func (c *Client) GuardPromises(hearsMost func(context.Context) bool) { c.hearsMost.Store(&hearsMost) }
+
+// mayPromise returns why the ledger should not go on without the named replicas, if there is a reason.
+func (c *Client) mayPromise(ctx context.Context, without []string) error {
+	// A proof would be safe then, but is not needed, and would give up whatever that leader has committed since.
+	if c.ledAmong(without) {
+		return errLedElsewhere
+	}
+	if hearsMost := c.hearsMost.Load(); hearsMost != nil && len(without) > 0 && !(*hearsMost)(ctx) {
+		return errOutnumbered
+	}
+	return nil
+}
 
 // offerPromises asks each replica that has no leader whether it needs this coordinator's word, until ctx ends.
 func (c *Client) offerPromises(ctx context.Context, k *keptMarks) {
@@ -34,15 +54,27 @@ func (c *Client) leaderless() (links []*rpc.Link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.servers {
-		if b := s.announcement; b != nil && b.View.Version > 0 && !b.Leader && !b.HearsLeader && !b.Excluded && c.guard() != nil {
+		if b := s.announcement; b != nil && b.View.Version > 0 && !b.Leader && !b.HearsLeader && !b.Excluded && c.run() != 0 {
 			links = append(links, s.link)
 		}
 	}
 	return links
 }
 
+// ledAmong reports whether any of the named replicas leads, or hears a leader.
+func (c *Client) ledAmong(names []string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.servers {
+		if b := s.announcement; b != nil && (b.Leader || b.HearsLeader) && time.Since(s.heardAt) < absenceLimit && slices.Contains(names, s.name) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Client) answerPleas(ctx context.Context, k *keptMarks, link *rpc.Link) error {
-	for promise := (entry.Promise{}); ; {
+	for promise := (entry.Promise{Run: c.run(), Ticket: k.barrier.pledged().ticket}); ; {
 		reply, err := link.Call(ctx, nil, rpc.KindPromise, promise.Append(nil))
 		if err != nil {
 			return err
@@ -51,24 +83,24 @@ func (c *Client) answerPleas(ctx context.Context, k *keptMarks, link *rpc.Link) 
 		if err != nil || plea.Nonce == 0 {
 			return err
 		}
-		if promise, err = c.promise(&k.barrier, plea); err != nil {
+		if err := c.mayPromise(ctx, plea.Without); err != nil {
+			k.refusals.Do(func() { k.log.Warn("giving the ledger no proof to go on", "without", plea.Without, "error", err) })
 			return err
 		}
-		if err := k.await(ctx, func(k *keptMarks) bool { return k.ticket >= promise.Ticket }); err != nil {
+		promise = c.promise(&k.barrier, plea)
+		if err := k.await(ctx, func(k *keptMarks) bool { return k.pledge.covers(promise) }); err != nil {
 			return err
 		}
 	}
 }
 
-// promise raises the barrier. The mark that it gives covers those that other nodes have told this one, in case its own disk is old.
-func (c *Client) promise(b *barrier, plea entry.Plea) (entry.Promise, error) {
+// promise raises the barrier. The mark that it gives covers those that other nodes have told this one.
+func (c *Client) promise(b *barrier, plea entry.Plea) entry.Promise {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.passed == 0 && (!b.list.Exists() || c.memory.latest().Index == 0) {
-		return entry.Promise{}, errNoWord
-	}
 	b.raised++
 	b.ticket = max(b.ticket, plea.Ticket)
+	b.fence = b.fence.With(plea.Fence)
 	marks, _ := c.memory.recall()
 	latest := b.list.At
 	for _, mark := range marks { // Terms come first, since an earlier proof may have given up a longer log.
@@ -76,8 +108,16 @@ func (c *Client) promise(b *barrier, plea entry.Plea) (entry.Promise, error) {
 			latest = mark.Position
 		}
 	}
-	return entry.Promise{
-		Nonce: plea.Nonce, Ticket: b.ticket, Mark: latest,
-		Listed: b.list.Names(), FromDisk: b.passed == 0, Machine: machine.ID(),
-	}, nil
+	return entry.Promise{Nonce: plea.Nonce, Ticket: b.ticket, Run: c.run(), Mark: latest, Listed: b.list.Runs(), Fence: b.fence}
+}
+
+// A pledge is what a coordinator's promises leave for its later runs.
+type pledge struct {
+	ticket uint64
+	fence  entry.Fence
+}
+
+func (p pledge) covers(promise entry.Promise) bool {
+	fenced := p.fence.History.Replaces(promise.Fence.History) || p.fence.Runs.Covers(promise.Fence.Runs)
+	return fenced && p.ticket >= promise.Ticket
 }

@@ -38,11 +38,14 @@ func TestChecksOutlastRestartsBesideADeadReplica(t *testing.T) {
 			random, replicas := rand.New(rand.NewPCG(seed, 1)), 3+2*int(seed%2)
 			c := start(t, replicas, 3, 5)
 			finish := c.load()
-			dead := []string{"c3", "l1", "l2"}[:1+replicas/2]
+			dead := []string{"l1", "l2"}[:replicas/2]
 			for _, name := range dead {
 				c.stop(name)
 			}
 			for range 2 {
+				c.stop("c3")
+				c.run("c3")
+				c.await("tenants", "list", "--url", c.URLs[2])
 				time.Sleep(time.Second)
 				name := fmt.Sprint("l", replicas-random.IntN(replicas/2+1))
 				c.stop(name)
@@ -50,8 +53,6 @@ func TestChecksOutlastRestartsBesideADeadReplica(t *testing.T) {
 				c.run(name)
 				c.confirm()
 			}
-			c.run("c3")
-			c.await("tenants", "list", "--url", c.URLs[2])
 			finish()
 		})
 	}
@@ -81,7 +82,7 @@ func TestAMachineThatIsPutBackBesideADeadReplicaCostsNoVerdict(t *testing.T) {
 		c.awaitHealth()
 		require.Equal(t, verdict.Finding, c.saved(verdict.Challenge).Finding)
 
-		// A power cut, from which one does not return.
+		// A power cut, from which one is late. The coordinators' disks may be as old as the replicas', so they prove nothing.
 		for _, name := range []string{"c1", "c2", "l1", "l2", "l3"} {
 			c.stop(name)
 		}
@@ -90,10 +91,36 @@ func TestAMachineThatIsPutBackBesideADeadReplicaCostsNoVerdict(t *testing.T) {
 		}
 		time.Sleep(8 * time.Second)
 		_, said, _ = c.command("replica", "status", "--credentials", c.Credentials("l1"))
-		require.Contains(t, said, "waiting to hear from l3, or for proof from coordinator c2")
+		require.Contains(t, said, "waiting to hear from l3")
+		require.NotContains(t, said, "proof from coordinator", "starting c2 would not help")
 		c.run("c2")
+		time.Sleep(8 * time.Second)
+		_, said, _ = c.command("replica", "status", "--credentials", c.Credentials("l1"))
+		require.Contains(t, said, "waiting to hear from l3")
+		c.run("l3")
 		c.confirm()
 		require.Equal(t, verdict.Finding, c.saved(verdict.Challenge).Finding)
+	})
+}
+
+// The other verifiers could be with the absent replica, and with copies of this replica and of a coordinator.
+func TestARestartBesideADeadReplicaNeedsMostVerifiers(t *testing.T) {
+	t.Parallel()
+	simtest.Run(t, "in fake time", func(t *testing.T) {
+		c := start(t, 3, 1, 5)
+		c.confirm()
+		away := []string{"v1", "v2", "v3"}
+		for _, name := range append(away, "l3", "l2") {
+			c.stop(name)
+		}
+		c.run("l2")
+		time.Sleep(8 * time.Second)
+		_, said, _ := c.command("replica", "status", "--credentials", c.Credentials("l1"))
+		require.Contains(t, said, "waiting to hear from l3, or for proof from coordinator c1")
+		for _, name := range away {
+			c.run(name)
+		}
+		c.confirm()
 	})
 }
 

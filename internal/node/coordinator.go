@@ -71,7 +71,9 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	defer stopKeeping()
-	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, Log: n.Log})
+	oneWillDo := func() bool { return n.WithoutWitness || client.InNewHistory() }
+	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, OneWillDo: oneWillDo, Log: n.Log})
+	client.GuardPromises(verifiers.Witness().HearsMost)
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
 	keepList := p.catalog.KeepList(client, store.NoteKeeper{FS: vfs.Default, Path: filepath.Join(n.Credentials, store.NoteFile), Replica: n.id.Name}, n.Log)

@@ -12,7 +12,7 @@ import (
 var ErrMalformed = errors.New("malformed")
 
 // AppendBytes appends a field of variable length.
-func AppendBytes[T string | []byte](b []byte, field T) []byte {
+func AppendBytes[T ~string | []byte](b []byte, field T) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(field))), field...)
 }
 

@@ -129,7 +129,8 @@ func TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny(t *testing.T)
 		heard, relayed int
 		want           bool
 	}{
-		"one has notes":                   {"mark", 1, 1, true},
+		"two of five have notes":          {"mark", 2, 1, false},
+		"three have notes":                {"mark", 3, 1, true},
 		"two have none":                   {"mark", 2, 0, false},
 		"most have none":                  {"mark", 3, 0, true},
 		"the coordinator has no mark yet": {"", 1, 0, true},
@@ -143,4 +144,16 @@ func TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny(t *testing.T)
 		}
 		require.Equal(t, c.want, r.book.Witnessed(), name)
 	}
+}
+
+func TestOneVerifierIsAWitnessOnlyIfAnOperatorHasVouchedForTheLedger(t *testing.T) {
+	r, vouched := coldRig(t, 5), false
+	r.cfg.OneWillDo = func() bool { return vouched }
+	r.become(nil, &marks{own: "mark"})
+	r.book.RequireWitness()
+	r.fleet[0].stream.relayed = 1
+	r.beat(r.fleet[0])
+	require.False(t, r.book.Witnessed())
+	vouched = true
+	require.True(t, r.book.Witnessed())
 }

@@ -1,7 +1,8 @@
 // Package witness is a coordinator's evidence that the ledger has not been rolled back.
 //
 // A coordinator's own machine may have been put back with the replicas'. So it takes the ledger's word only once
-// it has heard a witness: a verifier that keeps marks, or a coordinator that has heard one.
+// it has heard a witness: half of the verifiers, which keep marks, or a coordinator that has heard them. Fewer verifiers
+// could have been away with it, while all that know better are out of reach.
 package witness
 
 import (
@@ -22,7 +23,7 @@ const (
 	witnessPause = 200 * time.Millisecond
 	// witnessAsks is how many such pauses pass between two complaints.
 	witnessAsks = 50
-	// relearnLimit is how long Relearn waits for the rest once it has heard one verifier. Each dials again within it.
+	// relearnLimit is how long Relearn waits for the rest once it has heard any verifier. Each dials again within it.
 	relearnLimit = 2 * time.Second
 	// stragglerWait covers a verifier's failed attempt to connect, and its next one.
 	stragglerWait = time.Second
@@ -41,7 +42,9 @@ type Config struct {
 	Marks    Marks
 	// Absent, if set, is ledger.Client.Absent. While it is true this coordinator is no witness for another.
 	Absent func() bool
-	Log    *slog.Logger
+	// OneWillDo, if set, reports whether an operator has vouched for the ledger, as by a restore. Most verifiers may be lost then.
+	OneWillDo func() bool
+	Log       *slog.Logger
 }
 
 // Fleet is what a Book needs of the roster.
@@ -70,7 +73,7 @@ type Book struct {
 	cfg   Config
 	fleet Fleet
 
-	needsWitness, heardCoordinator, heardNotes atomic.Bool
+	needsWitness, heardCoordinator, heardNotes, heardVerifiers atomic.Bool
 
 	opening sync.Mutex
 	opened  map[[32]byte]bool // digests of notes
@@ -95,14 +98,33 @@ func (b *Book) WitnessIsRequired() bool { return b.needsWitness.Load() }
 
 // Witnessed reports whether a witness has been heard, or none is needed.
 func (b *Book) Witnessed() bool {
-	return !b.needsWitness.Load() || b.heardCoordinator.Load() || b.heardNotes.Load() || b.noNotesAreKept()
+	if !b.needsWitness.Load() || b.heardCoordinator.Load() || b.heardVerifiers.Load() {
+		return true
+	}
+	census := b.fleet.Census()
+	if b.heardNotes.Load() && b.areEnough(census.Heard, census.Heard+census.Missing) {
+		b.heardVerifiers.Store(true)
+		return true
+	}
+	return b.noNotesAreKept(census)
+}
+
+// areEnough reports whether so many verifiers can speak for all. They overlap any set that HearsMost accepts.
+func (b *Book) areEnough(heard, all int) bool {
+	return 2*heard >= all || heard > 0 && b.cfg.OneWillDo != nil && b.cfg.OneWillDo()
+}
+
+// HearsMost reports whether over half of the verifiers answer now, or none should be running. Their marks have then been read.
+func (b *Book) HearsMost(ctx context.Context) bool {
+	verifiers := b.witnesses()
+	return len(verifiers) == 0 || 2*len(b.fleet.Silent(ctx, verifiers)) < len(verifiers)
 }
 
 // noNotesAreKept reports whether a verifier has come, and it is no use to wait for one that has notes: this coordinator has
 // no mark that it could have left, or most verifiers have come without any.
-func (b *Book) noNotesAreKept() bool {
-	census := b.fleet.Census()
-	return census.Heard > 0 && (census.Heard > census.Missing || len(b.cfg.Marks.Mark()) == 0)
+func (b *Book) noNotesAreKept(census Census) bool {
+	anyCame := census.Heard > 0 || b.heardNotes.Load()
+	return anyCame && (census.Heard > census.Missing || len(b.cfg.Marks.Mark()) == 0)
 }
 
 // Await reports whether a witness was heard before ctx ended. The other coordinators are at addrs.
@@ -123,8 +145,8 @@ func (b *Book) Await(ctx context.Context, addrs []string) bool {
 }
 
 func (b *Book) warnOfNoWitness() {
-	b.cfg.Log.Warn("answering nothing until a verifier or another coordinator shows that the ledger has not been rolled back; " +
-		"if all are gone for good, start with --without-witness")
+	b.cfg.Log.Warn("answering nothing until half of the verifiers or another coordinator show that the ledger has not been rolled back; " +
+		"if they are gone for good, start with --without-witness")
 }
 
 // Relearn returns once Config.Marks has been told what the other coordinators, which are at addrs, have been given until now.
@@ -146,10 +168,16 @@ func (b *Book) Relearn(ctx context.Context, addrs []string) {
 		told()
 	}()
 	complain := rate.Sometimes{Interval: witnessAsks * witnessPause}
-	for !slices.ContainsFunc(b.awaitVerifiers(ctx, verifiers), b.canCheckNotesOf) && sleep.For(ctx, witnessPause) == nil {
+	for !b.hearEnough(ctx, verifiers) && sleep.For(ctx, witnessPause) == nil {
 		complain.Do(b.warnOfNoWitness)
 	}
 	askedOnce.Wait() // A coordinator's own mark is later than the verifiers' copies.
+}
+
+// hearEnough calls the verifiers, and reports whether enough of them have brought notes that can be checked.
+func (b *Book) hearEnough(ctx context.Context, verifiers []string) bool {
+	checked := slices.DeleteFunc(b.awaitVerifiers(ctx, verifiers), func(name string) bool { return !b.canCheckNotesOf(name) })
+	return b.areEnough(len(checked), len(verifiers))
 }
 
 // witnesses names the verifiers that should be running. There are none in a cluster that has yet to start any.

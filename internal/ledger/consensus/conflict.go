@@ -86,7 +86,7 @@ func (n *Node) refuse(p *peer, m Message) {
 		n.cfg.Logger.Error("ignoring a replica that has committed other entries than this one", "peer", p.name)
 	}
 	wasShutOut := p.conflicts && p.shutOut
-	*p = peer{name: p.name, conflicts: true, shutOut: n.hasReplaced(m), later: m.standing.last.History().Replaces(n.last.History())}
+	*p = peer{name: p.name, conflicts: true, shutOut: n.hasReplaced(m) || n.provenPast(m.standing.last), later: m.standing.last.History().Replaces(n.last.History())}
 	if !wasShutOut || !p.shutOut {
 		delete(n.recovery.answers, p.name)
 	}

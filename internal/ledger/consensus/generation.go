@@ -1,55 +1,27 @@
 package consensus
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 
-	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
 )
 
 // Recovery assumes that a replica's earlier runs have ended. But a machine can be copied while it is paused, and
 // then two runs speak for one name. So each run takes a generation that is later than any that its peers know for its
 // name, and a replica refuses every run but the latest that it has heard of. The peers whose answers let a run
-// recover have therefore all dropped the run before it, and that one is left without a majority.
+// recover have therefore all dropped the run before it, and that one is left without a majority. If only a bare majority
+// has answered, the earlier run and the rest are one too. The coordinators then carry the generations to them: see proof.
 //
 // A replica notes a peer's generation in its Progress before it answers that peer, and every message that is not
 // Raft's lists the generations that its sender knows. So a replica that has lost that note learns them
 // again as it recovers, and a candidate learns them from its recount before it counts a copy's vote.
 
-// A generation orders the runs of one replica. The random draw breaks a tie between two runs that choose the same number.
-type generation struct{ number, draw uint64 }
-
-func (g generation) after(other generation) bool {
-	return cmp.Or(cmp.Compare(g.number, other.number), cmp.Compare(g.draw, other.draw)) > 0
-}
-
-// generations has the latest that is known of each name. Messages share it, so it is replaced and never changed.
-type generations map[string]generation
-
-func (n *Node) setGeneration(name string, g generation) {
-	next := generations{}
-	maps.Copy(next, n.generations)
-	next[name], n.generations, n.progress.due = g, next, true
-}
-
-func (gs generations) append(b []byte) []byte {
-	return codec.AppendList(b, slices.Sorted(maps.Keys(gs)), func(b []byte, name string) []byte {
-		return codec.AppendUvarints(codec.AppendBytes(b, name), gs[name].number, gs[name].draw)
-	})
-}
-
-func readGenerations(r *codec.Reader) generations {
-	gs := generations{}
-	names := codec.List(r, func() string {
-		name := string(r.Bytes())
-		gs[name] = generation{r.Uvarint(), r.Uvarint()}
-		return name
-	})
-	r.Require(len(names) == len(gs) && slices.IsSorted(names))
-	return gs
+func (n *Node) setGeneration(name string, g entry.Generation) {
+	n.generations = n.generations.With(entry.Generations{name: g})
+	n.progress.due = true
 }
 
 // answer answers a peer's ask, once no start of this replica can forget that peer's generation.
@@ -80,12 +52,22 @@ func (n *Node) hearGenerations(p *peer, m Message) bool {
 	if n.cfg.skipGenerations || n.cfg.skipRecovery {
 		return true
 	}
-	for _, name := range slices.Sorted(maps.Keys(m.generations)) {
-		switch g := m.generations[name]; {
-		case !g.after(n.generations[name]):
+	if !n.learnGenerations(m.generations) || m.generations[p.name] != n.generations[p.name] {
+		return false
+	}
+	p.knows = m.generations
+	return true
+}
+
+// learnGenerations drops every run that is earlier than the given ones. It returns false if this run is still among those.
+func (n *Node) learnGenerations(heard entry.Generations) bool {
+	for _, name := range slices.Sorted(maps.Keys(heard)) {
+		switch g := heard[name]; {
+		case !g.After(n.generations[name]):
 		case name != n.cfg.Name:
 			n.setGeneration(name, g)
 			n.dropRun(n.peer(name))
+			n.peer(name).knows = nil
 		case n.recovery.settled:
 			n.out.Superseded = true
 			return false
@@ -93,11 +75,31 @@ func (n *Node) hearGenerations(p *peer, m Message) bool {
 			return false // two copies that are both recovering must not keep their peers busy
 		default:
 			n.outbidAt = n.ticks + askTicks*2
-			n.setGeneration(name, generation{g.number + 1, n.fresh()})
+			n.setGeneration(name, entry.Generation{Number: g.Number + 1, Draw: n.fresh()})
 			n.beginRound()
 		}
 	}
-	return m.generations[p.name] == n.generations[p.name]
+	return true
+}
+
+// takeFence drops the runs that a coordinator has promised not to rely on. It returns false if this is one of them.
+func (n *Node) takeFence(fence entry.Fence) bool {
+	return !n.boundBy(fence) || n.learnGenerations(fence.Runs)
+}
+
+func (n *Node) boundBy(fence entry.Fence) bool {
+	return fence.History == entry.HistoryOf(n.state.Term) && !n.cfg.skipFence
+}
+
+// mostKnow reports whether a majority has dropped the runs that a fence shuts out. Every later leader then learns of that from its voters.
+func (n *Node) mostKnow(fence entry.Fence) bool {
+	var knowing int
+	for _, name := range n.membership.Voters() {
+		if name == n.cfg.Name || n.peer(name).knows.Covers(fence.Runs) {
+			knowing++
+		}
+	}
+	return !n.boundBy(fence) || knowing >= n.membership.Quorum()
 }
 
 // dropRun stops counting all that a peer's last run has said, and withdraws its token.

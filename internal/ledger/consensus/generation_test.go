@@ -31,7 +31,7 @@ func (s *sim) endTwin() {
 }
 
 func (s *sim) noteGeneration(m *machine) {
-	if g := m.node.generations[m.name]; m.node.recovery.settled && g.after(s.recovered[m.name]) {
+	if g := m.node.generations[m.name]; m.node.recovery.settled && g.After(s.recovered[m.name]) {
 		s.recovered[m.name] = g
 	}
 }
@@ -58,7 +58,7 @@ func (s *sim) meddleWithTwin() {
 		if m.node != nil {
 			known = m.node.generations
 		}
-		return m.name != s.twin.name && !s.recovered[s.twin.name].after(known[s.twin.name])
+		return m.name != s.twin.name && !s.recovered[s.twin.name].After(known[s.twin.name])
 	})
 	switch draw := s.rand.IntN(300); {
 	case draw == 0 || !remembered:

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -12,31 +11,22 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-const (
-	// A coordinator checks in every 4 ticks, and is present for presentTicks after that.
-	presentTicks = 12
-	// It is taken off the list after awayTicks of silence, or urgentTicks while a voter is absent too.
-	awayTicks, urgentTicks = 400, 80
-	// leastListed stay, however silent. One that returns beside an absent voter needs one of them to vouch for it.
-	leastListed = 2
-)
+// A coordinator checks in every 4 ticks, and is present for presentTicks after that.
+const presentTicks = 12
 
 // listing follows the log's list of coordinators, and keeps it up to date while this node leads.
 //
-// Taking a coordinator off is always safe: a log that holds that entry holds all that it returned. Putting one on takes two
-// entries. It first joins, and serves only once no recovery can miss that: a serving coordinator has kept a mark
-// past the entry, or every voter has held it at one moment.
+// The list has a run of every enrolled coordinator, and any other that is present. Taking a run off is safe: a log that holds
+// that entry holds all that it returned. A new run of a serving coordinator serves from its first entry, since a recovery that
+// overlooks that entry waits for the earlier run. A new name takes two entries. It first joins, and serves only once no
+// recovery can miss that: a serving coordinator has kept a mark past the entry, or every voter has held it at one moment.
 type listing struct {
 	applied entry.Coordinators
 	pending []entry.Coordinators // in the log after that
-	// hungUp names the nodes whose connections have all closed, and that have not been heard since.
-	hungUp map[string]bool
 
 	// The rest is of the lead in this term.
 	term     uint64
-	checkIns map[string]checkIn
-	// attendedFrom is the last tick at which no serving coordinator was present. Until then the silence may have been the leader's fault.
-	attendedFrom int
+	checkIns map[entry.Run]checkIn
 	// Every voter has acknowledged the entry at acked. Once the same runs acknowledge the one at again, which
 	// was written after that, there was a moment at which all held the first. Its index then moves to heldByAll.
 	acked, again, heldByAll uint64
@@ -73,35 +63,35 @@ func (l *listing) latest() entry.Coordinators {
 	return l.applied
 }
 
-// named returns every coordinator that may have returned the end of this log, or nobody if the log does not say.
-func (l *listing) named() []string {
+// named returns every run that may have returned the end of this log, or none if the log does not say.
+func (l *listing) named() []entry.Run {
 	if !l.applied.Exists() {
 		return nil
 	}
-	names := l.applied.Names()
+	runs := l.applied.Runs()
 	for _, list := range l.pending {
-		names = append(names, list.Names()...)
+		runs = append(runs, list.Runs()...)
 	}
-	return names
+	return runs
 }
 
-// SetConnected says that a node has made its first connection to this replica, or has closed its last.
-func (n *Node) SetConnected(name string, connected bool) { n.listing.hungUp[name] = !connected }
-
-// HearCheckIn takes a coordinator's sign of life.
+// HearCheckIn takes a coordinator's sign of life. If it returns nil, an entry that is proposed from now on may lower that one's barrier.
 func (n *Node) HearCheckIn(c entry.CheckIn) error {
 	if !n.leadsListing() {
 		return ErrNotLeader
 	}
-	n.listing.checkIns[c.Name] = checkIn{c, n.ticks}
-	delete(n.listing.hungUp, c.Name)
+	defer n.drain()
+	if !n.takeFence(c.Fence) || c.Barrier != 0 && !n.mostKnow(c.Fence) {
+		return ErrNotLeader
+	}
+	n.listing.checkIns[c.Run()] = checkIn{c, n.ticks}
 	return nil
 }
 
 // leadsListing reports whether this node leads. If so, it forgets what it heard in earlier terms.
 func (n *Node) leadsListing() bool {
 	if l := &n.listing; n.role == raft.StateLeader && l.term != n.state.Term {
-		l.term, l.checkIns, l.attendedFrom = n.state.Term, map[string]checkIn{}, n.ticks
+		l.term, l.checkIns = n.state.Term, map[entry.Run]checkIn{}
 		l.acked, l.again, l.heldByAll = 0, 0, 0
 	}
 	return n.role == raft.StateLeader
@@ -117,46 +107,60 @@ func (n *Node) KeepList(timeMs int64, enrolled []string) {
 		n.countHolders(timeMs)
 	}
 	next := entry.Coordinators{At: entry.Position{Term: n.state.Term, Index: n.last.Index + 1}, Members: slices.Clone(l.applied.Members), Ticket: l.applied.Ticket}
-	if l.applied.Exists() {
-		n.admit(&next)
-		n.dropSilent(&next, enrolled)
-	} else { // No recovery goes by a log with no list, so the first needs nobody to vouch.
-		for _, name := range enrolled {
-			next.Members = append(next.Members, entry.Listed{Name: name, Since: next.At})
-		}
-	}
+	maps.DeleteFunc(l.checkIns, func(_ entry.Run, c checkIn) bool { return n.ticks-c.tick >= presentTicks })
+	n.admitJoining(&next)
+	n.addRuns(&next, enrolled)
+	n.dropEnded(&next, enrolled)
 	if !slices.Equal(next.Members, l.applied.Members) {
 		_, _ = n.Propose(next.Command(timeMs, n.fresh()).Append(nil)) // tried again at the next call
 	}
 }
 
-func (n *Node) present(name string) bool {
-	c, heard := n.listing.checkIns[name]
-	return heard && n.ticks-c.tick < presentTicks
-}
-
-func (n *Node) admit(next *entry.Coordinators) {
+func (n *Node) admitJoining(next *entry.Coordinators) {
 	for i, m := range next.Members {
 		if !m.Joining {
 			continue
 		}
 		if voucher, vouched := n.markedPast(m.Since); vouched || m.Since.Index <= n.listing.heldByAll || n.cfg.skipVouching {
-			next.Members[i] = entry.Listed{Name: m.Name, Since: next.At}
+			next.Members[i] = entry.Listed{Name: m.Name, Number: m.Number, Since: next.At}
 			next.Ticket = max(next.Ticket, voucher.Ticket)
 		}
 	}
-	names := next.Names()
-	for _, name := range slices.Sorted(maps.Keys(n.listing.checkIns)) {
-		if n.present(name) && !slices.Contains(names, name) {
-			next.Members = append(next.Members, entry.Listed{Name: name, Joining: true, Since: next.At})
+}
+
+// addRuns lists every run that is present. An enrolled coordinator that has none yet gets one with no number.
+func (n *Node) addRuns(next *entry.Coordinators, enrolled []string) {
+	add := func(name string, number uint64) {
+		// No recovery goes by a log with no list, so the first needs nobody to vouch.
+		serves := !n.listing.applied.Exists() || slices.ContainsFunc(next.Members, func(m entry.Listed) bool { return m.Name == name && !m.Joining })
+		next.Members = append(next.Members, entry.Listed{Name: name, Number: number, Joining: !serves, Since: next.At})
+	}
+	for _, run := range slices.Sorted(maps.Keys(n.listing.checkIns)) {
+		if c := n.listing.checkIns[run]; !slices.Contains(next.Runs(), run) {
+			add(c.Name, c.Number)
 		}
 	}
+	for _, name := range enrolled {
+		if !slices.ContainsFunc(next.Members, func(m entry.Listed) bool { return m.Name == name }) {
+			add(name, 0)
+		}
+	}
+}
+
+// dropEnded takes a silent run off the list, if another run of its coordinator is present, or that is no longer enrolled.
+func (n *Node) dropEnded(next *entry.Coordinators, enrolled []string) {
+	present := slices.Collect(maps.Keys(n.listing.checkIns))
+	heardAll := n.ticks-n.ledAt >= presentTicks
+	next.Members = slices.DeleteFunc(next.Members, func(m entry.Listed) bool {
+		followed, removed := slices.Contains(namesOf(present), m.Name), heardAll && !slices.Contains(enrolled, m.Name)
+		return !slices.Contains(present, m.Run()) && (followed || removed)
+	})
 }
 
 // markedPast finds a serving coordinator that has kept a mark at or past an entry. No recovery can then overlook that entry.
 func (n *Node) markedPast(at entry.Position) (checkIn, bool) {
 	for _, m := range n.listing.applied.Members {
-		if c, heard := n.listing.checkIns[m.Name]; heard && !m.Joining && c.Kept.History() == n.last.History() && !c.Kept.Behind(at) {
+		if c, heard := n.listing.checkIns[m.Run()]; heard && !m.Joining && c.Kept.History() == n.last.History() && !c.Kept.Behind(at) {
 			return c, true
 		}
 	}
@@ -180,29 +184,6 @@ func (n *Node) ackedByAll(index uint64) bool {
 		all = all && (p.IsLearner || p.Match >= index)
 	})
 	return all
-}
-
-func (n *Node) dropSilent(next *entry.Coordinators, enrolled []string) {
-	l := &n.listing
-	serving := slices.DeleteFunc(slices.Clone(next.Members), func(m entry.Listed) bool { return m.Joining })
-	if !slices.ContainsFunc(serving, func(m entry.Listed) bool { return n.present(m.Name) }) {
-		l.attendedFrom = n.ticks
-		return
-	}
-	urgent := len(n.Behind()) > 0 || slices.ContainsFunc(n.membership.Voters(), func(name string) bool { return l.hungUp[name] && name != n.cfg.Name })
-	left := len(serving)
-	longestSilent := func(a, b entry.Listed) int { return cmp.Compare(l.checkIns[a.Name].tick, l.checkIns[b.Name].tick) }
-	for _, m := range slices.SortedStableFunc(slices.Values(next.Members), longestSilent) {
-		silence := n.ticks - max(l.checkIns[m.Name].tick, l.attendedFrom)
-		away := silence >= awayTicks || urgent && (silence >= urgentTicks || l.hungUp[m.Name])
-		if n.present(m.Name) || !away || !m.Joining && left <= leastListed && slices.Contains(enrolled, m.Name) {
-			continue
-		}
-		next.Members = slices.DeleteFunc(next.Members, func(other entry.Listed) bool { return other == m })
-		if !m.Joining {
-			left--
-		}
-	}
 }
 
 // mayChangeMembers keeps a recovery from overlooking two changes in a row, after which majorities need not overlap.

@@ -61,6 +61,22 @@ func (n *Node) commitKnownMembership() {
 	}
 }
 
+// gaveUp reports whether this log has gone on without a view's entry. A proof does that to a change of members which no
+// coordinator had seen, if an old disk has lost it. The replicas that were absent have applied it, and still tell of it.
+func (n *Node) gaveUp(view entry.View) bool {
+	if view.History != n.last.History() || view.Version <= n.membership.Version || n.membership.Version == 0 || n.holds(view.At) {
+		return false
+	}
+	return n.provenPast(view.At) || view.At.Term < n.fingerprint(min(n.applied, n.durable.Index)).Term
+}
+
+// dropGivenUpView keeps the replica from waiting for ever for that entry.
+func (n *Node) dropGivenUpView() {
+	if n.gaveUp(n.known) {
+		n.known = entry.View{History: n.known.History, Membership: n.membership}
+	}
+}
+
 // forcedSince reports whether the term is of a force that came after the known view, and may have lost it.
 func (n *Node) forcedSince(term uint64) bool { return entry.HistoryOf(term).Replaces(n.known.History) }
 

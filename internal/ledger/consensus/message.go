@@ -43,7 +43,7 @@ type Message struct {
 	nonce       uint64
 	view        entry.View
 	standing    standing
-	generations generations
+	generations entry.Generations
 	order       order
 }
 
@@ -70,9 +70,9 @@ type standing struct {
 	// changing says that its log has a change of the membership that it has not applied.
 	changing bool
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
-	// listed and ticket are from the lists of coordinators at the end of its log, and machine is Config.Machine.
-	listed          []string
-	ticket, machine uint64
+	// listed and ticket are from the lists of coordinators at the end of its log.
+	listed []entry.Run
+	ticket uint64
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -90,11 +90,11 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 		for _, flag := range []bool{s.leader, s.settled, s.intact, s.emptied, s.changing, s.damaged} {
 			b = codec.AppendBool(b, flag)
 		}
-		b = m.generations.append(m.view.Append(b))
+		b = m.generations.Append(m.view.Append(b))
 	}
 	tail := m.raft
 	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it. Release 0.5.1 ignores them there.
-		tail = &raftpb.Message{Context: codec.AppendList(codec.AppendUvarints(nil, s.ticket, s.machine), s.listed, codec.AppendBytes[string])}
+		tail = &raftpb.Message{Context: codec.AppendList(codec.AppendUvarints(nil, s.ticket, 0), s.listed, codec.AppendBytes[entry.Run])}
 	}
 	if m.kind == kindAnswer && m.standing.follows {
 		tail.Reject = new(true) // Earlier releases ignore that field of an answer.
@@ -120,12 +120,13 @@ func Decode(b []byte) (Message, error) {
 			durable: readPosition(&r), owed: readPosition(&r), applied: readPosition(&r), led: r.Uvarint(), doubt: r.Uvarint(),
 			leader: r.Bool(), settled: r.Bool(), intact: r.Bool(), emptied: r.Bool(), changing: r.Bool(), damaged: r.Bool(),
 		}
-		m.view, m.generations = entry.ReadView(&r), readGenerations(&r)
+		m.view, m.generations = entry.ReadView(&r), entry.ReadGenerations(&r)
 	}
 	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
 	if more := codec.NewReader(m.raft.GetContext()); m.kind == kindAnswer && more.Len() > 0 {
-		m.standing.ticket, m.standing.machine = more.Uvarint(), more.Uvarint()
-		m.standing.listed = codec.List(&more, func() string { return string(more.Bytes()) })
+		m.standing.ticket = more.Uvarint()
+		more.Uvarint() // Release 0.6.0 names its machine here.
+		m.standing.listed = entry.ReadRuns(&more)
 		r.Require(more.Close() == nil)
 	}
 	if m.kind == kindAnswer {

@@ -82,8 +82,6 @@ type Config struct {
 	Membership entry.Membership
 	// Coordinators is the catalog's list at that index.
 	Coordinators entry.Coordinators
-	// Machine is as in a coordinator's Promise.
-	Machine uint64
 	// Remembered is the View of the last Write, kept apart from the log. An old or half-copied log
 	// cannot tell that the cluster has grown since, or been restored.
 	Remembered entry.View
@@ -109,7 +107,7 @@ type Config struct {
 	skipCrossingCheck bool
 
 	// The simulation turns rules off, to show that it finds what they prevent.
-	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations, skipMarks, skipVouching bool
+	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations, skipMarks, skipVouching, skipFence bool
 }
 
 // A Node is one run of one replica.
@@ -135,7 +133,7 @@ type Node struct {
 	saved           entry.View       // as last handed out to write
 	membershipIndex uint64           // of the last entry that proposed one
 	peers           map[uint64]*peer
-	generations     generations
+	generations     entry.Generations
 	outbidAt        int // the first tick at which it may take a later generation again
 
 	ticks      int
@@ -176,7 +174,7 @@ func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
 		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
-		known: cfg.Remembered, saved: cfg.Remembered, listing: listing{applied: cfg.Coordinators, hungUp: map[string]bool{}},
+		known: cfg.Remembered, saved: cfg.Remembered, listing: listing{applied: cfg.Coordinators},
 	}
 	n.heard = map[string]hearing{}
 	if cfg.Gap != nil {
@@ -191,7 +189,7 @@ func New(cfg Config) (*Node, error) {
 	}
 	n.durable, n.emptied = n.last, n.last.Index == 0 && !cfg.Founder
 	n.recall(cfg.Progress)
-	n.setGeneration(cfg.Name, generation{max(uint64(max(cfg.Started.UnixMilli(), 0)), n.generations[cfg.Name].number+1), n.fresh()})
+	n.setGeneration(cfg.Name, entry.Generation{Number: max(uint64(max(cfg.Started.UnixMilli(), 0)), n.generations[cfg.Name].Number+1), Draw: n.fresh()})
 	if n.state.Term < n.last.Term {
 		n.state.Term = n.last.Term + 1 // The state was lost, so the last entry may have come from a later leader.
 	}
@@ -251,6 +249,7 @@ func (n *Node) Tick() {
 	if n.ticks++; n.applied >= n.commit {
 		n.appliedAt = n.ticks
 	}
+	n.dropGivenUpView()
 	n.greet()
 	n.tickGap()
 	n.tickCanvass()

@@ -22,7 +22,7 @@ type Progress struct {
 	// emptied says that it has lost its log, and has copied a part of that history but not all.
 	emptied     bool
 	history     entry.History
-	generations generations
+	generations entry.Generations
 	// Copy is kept with the note, and is no part of its encoding.
 	Copy Copy
 }
@@ -30,14 +30,14 @@ type Progress struct {
 // Append appends the note's encoding.
 func (p Progress) Append(b []byte) []byte {
 	b = codec.AppendUvarints(b, p.acknowledged.Term, p.acknowledged.Index, p.applied.Term, p.applied.Index, p.term, p.led, uint64(p.history))
-	return p.generations.append(codec.AppendBool(b, p.emptied))
+	return p.generations.Append(codec.AppendBool(b, p.emptied))
 }
 
 // ReadProgress reads what Append wrote.
 func ReadProgress(r *codec.Reader) Progress {
 	return Progress{
 		acknowledged: readPosition(r), applied: readPosition(r), term: r.Uvarint(), led: r.Uvarint(), history: entry.History(r.Uvarint()),
-		emptied: r.Bool(), generations: readGenerations(r),
+		emptied: r.Bool(), generations: entry.ReadGenerations(r),
 	}
 }
 

@@ -17,44 +17,78 @@ const (
 	lastTicket = 3 << 20
 )
 
-// A proof lets a round close on a bare majority, though this replica's own disk may be old.
+// A proof lets a round close on a bare majority, though this replica's disk may be old, or a copy of one that still runs.
+// Its earlier run and the absent voters are a majority too. They may have committed more, and may go on doing so. But only
+// coordinators return verdicts, so it is enough that none has returned such an entry, and that none will.
 //
-// Every coordinator that the best log lists, or that such a coordinator's own list does, promises that it has returned nothing past
-// that log. Each then raises its barrier, so whatever it returns later owes nothing to this replica's earlier runs. The replica
-// spends a term that is far past any heard of, the ticket. The coordinators keep that, so that the next proof goes past it too.
+//   - Who promises: every run of a coordinator that the best log lists, or that such a run's own list does. No other run
+//     can stand in, since its disk may be old or a copy too. The list has every enrolled coordinator, however long it has
+//     been silent, since any may have served a history that a force or a restore began.
+//   - The past: each promises that it has returned nothing beyond the best log.
+//   - The future: each raises its barrier, and keeps the generations of the majority's runs as its fence. The barrier comes
+//     down only through a leader whose majority has dropped all earlier runs.
+//   - The term: the replica spends one that is far past any heard of, the ticket. The coordinators keep that, so that the
+//     next proof goes past it too.
 //
 // An entry that was committed and never returned may be lost, if a disk really was old. lab/check/recovery has the model.
 type proof struct {
 	nonce    uint64 // 0 while no promise is wanted
 	began    int
-	promises map[string]entry.Promise
+	promises map[entry.Run]entry.Promise
 	// past is the latest ticket that any coordinator had when it first promised, and ticket is this proof's own, once it is drawn.
 	past, ticket uint64
-	// lacking names the coordinators whose word is still needed, and ahead those that have returned more than the best log has.
-	lacking, ahead []string
+	// lacking has the runs whose word is still needed, and ahead those that have returned more than the best log has.
+	lacking, ahead []entry.Run
+	// ended says that a run which is lacking has been followed by another, and so will hardly answer.
+	ended bool
 }
 
-// HearPromise takes a coordinator's promise, which may be empty, and returns what it is still asked for.
+// HearPromise takes a coordinator's promise, which may have no nonce yet, and returns what it is still asked for.
 func (n *Node) HearPromise(from string, promise entry.Promise) entry.Plea {
-	p := &n.recovery.proof
-	if p.nonce != 0 && promise.Nonce == p.nonce && !n.installing {
-		if _, again := p.promises[from]; !again && entry.HistoryOf(promise.Ticket) == n.known.History {
-			p.past = max(p.past, promise.Ticket)
-		}
-		p.promises[from] = promise
-		n.closeRound()
-		n.drain()
+	r, run := &n.recovery, entry.RunOf(from, promise.Run)
+	p := &r.proof
+	var ticket uint64
+	if entry.HistoryOf(promise.Ticket) == n.known.History {
+		ticket = promise.Ticket
 	}
-	if given, ok := p.promises[from]; ok && given.Ticket >= p.ticket {
+	r.ticketHeard = max(r.ticketHeard, ticket)
+	if p.nonce == 0 || n.installing {
 		return entry.Plea{}
 	}
-	return entry.Plea{Nonce: p.nonce, Ticket: p.ticket}
+	defer n.drain()
+	// An earlier proof may have vouched for later runs than those of this round, which then begins again.
+	if !n.takeFence(promise.Fence) {
+		return entry.Plea{}
+	}
+	if p.nonce != 0 && promise.Nonce == p.nonce {
+		if _, again := p.promises[run]; !again {
+			p.past = max(p.past, ticket)
+		}
+		p.promises[run] = promise
+		n.closeRound()
+	}
+	if given, ok := p.promises[run]; p.nonce == 0 || ok && given.Ticket >= p.ticket {
+		return entry.Plea{}
+	}
+	return entry.Plea{Nonce: p.nonce, Ticket: p.ticket, Fence: entry.Fence{History: n.known.History, Runs: n.generations}, Without: n.silent()}
 }
 
-// Unproven says why a majority cannot go on without the replicas that Waiting names: it lacks the word of
-// some coordinators, or some have been given entries that only those replicas hold.
+// Unproven says why a majority cannot go on without the replicas that Waiting names: it lacks the word of some
+// coordinators, or some have been given entries that only those replicas hold. If no word could help, it names nobody.
 func (n *Node) Unproven() (lacking, ahead []string) {
-	return n.recovery.proof.lacking, n.recovery.proof.ahead
+	p := &n.recovery.proof
+	if p.ended {
+		return nil, namesOf(p.ahead)
+	}
+	return namesOf(p.lacking), namesOf(p.ahead)
+}
+
+func namesOf(runs []entry.Run) (names []string) {
+	for _, run := range runs {
+		names = append(names, run.Name())
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // closeOnMajority settles without the voters that have not answered, if the coordinators' promises allow it.
@@ -94,17 +128,19 @@ func (n *Node) saveEpoch(term uint64, best entry.Position) bool {
 		n.settleProven(term, best)
 		return true
 	}
-	p := &n.recovery.proof
-	return len(p.ahead) == 0 && n.ticks-p.began < patientTicks
+	// A mark that is ahead settles nothing yet: it may be from a leader that others' proofs have let be elected since the answers.
+	return n.ticks-n.recovery.proof.began < patientTicks
 }
 
 func (n *Node) settleProven(term uint64, best entry.Position) {
-	p := &n.recovery.proof
-	term = max(term, p.ticket)
-	if slices.ContainsFunc(n.needed(best), func(name string) bool { return p.promises[name].FromDisk }) {
-		n.doubted = max(n.doubted, term)
-	}
-	n.settle(term, best)
+	n.recovery.proven = true
+	n.settle(max(term, n.recovery.proof.ticket), best)
+}
+
+// provenPast reports whether a proof came after the given entry, and this log has an entry from after that proof.
+func (n *Node) provenPast(at entry.Position) bool {
+	ticket := n.recovery.ticketHeard
+	return at.Term < ticket && ticket < n.durable.Term && n.durable.Term == n.last.Term && entry.HistoryOf(ticket) == n.last.History()
 }
 
 // isMajority reports whether this replica is a voter, and makes a majority with those that have answered and are among the given.
@@ -135,42 +171,35 @@ func (n *Node) holder(best entry.Position) (found standing) {
 	return found
 }
 
-// provable reports whether the best log says who the coordinators and the voters are, and no force is under way.
+// provable reports whether the best log says which runs of the coordinators to ask, and no force is under way.
 func (n *Node) provable(term uint64, best entry.Position) bool {
-	holder := n.holder(best)
-	return len(holder.listed) > 0 && !holder.changing && entry.HistoryOf(term) == n.known.History && best.History() == n.known.History &&
+	listed := n.holder(best).listed
+	return len(listed) > 0 && !slices.ContainsFunc(listed, entry.Run.Unnumbered) &&
+		entry.HistoryOf(term) == n.known.History && best.History() == n.known.History &&
 		entry.Elections(max(term, n.recovery.proof.past)) < lastTicket
 }
 
-// needed names the coordinators that must promise. The best log alone does not say: it may end in entries that an earlier proof gave up.
-func (n *Node) needed(best entry.Position) (names []string) {
+// needed returns the runs that must promise. The best log alone does not say: it may end in entries that an earlier proof gave up.
+func (n *Node) needed(best entry.Position) (runs []entry.Run) {
 	for next := slices.Clone(n.holder(best).listed); len(next) > 0; next = next[1:] {
-		if !slices.Contains(names, next[0]) {
-			names = append(names, next[0])
+		if !slices.Contains(runs, next[0]) {
+			runs = append(runs, next[0])
 			next = append(next, n.recovery.proof.promises[next[0]].Listed...)
 		}
 	}
-	slices.Sort(names)
-	return names
+	slices.Sort(runs)
+	return runs
 }
 
 // prove moves the proof on, and reports whether it is complete.
 func (n *Node) prove(term uint64, best entry.Position) bool {
 	p := &n.recovery.proof
 	if p.nonce == 0 {
-		*p = proof{nonce: n.fresh(), began: n.ticks, promises: map[string]entry.Promise{}}
+		*p = proof{nonce: n.fresh(), began: n.ticks, promises: map[entry.Run]entry.Promise{}}
 	}
 	needed := n.needed(best)
-	p.lacking, p.ahead = nil, nil
-	for _, name := range needed {
-		switch promise, given := p.promises[name]; {
-		case best.Behind(promise.Mark) && !n.cfg.skipMarks:
-			p.ahead = append(p.ahead, name)
-		case !given || promise.FromDisk && n.sharesFate(promise.Machine):
-			p.lacking = append(p.lacking, name)
-		}
-	}
-	if len(p.lacking)+len(p.ahead) > 0 {
+	n.weighPromises(needed, best)
+	if len(p.lacking)+len(p.ahead) > 0 || n.mayHaveChangedTwice(best) {
 		return false
 	}
 	if p.ticket == 0 {
@@ -180,18 +209,33 @@ func (n *Node) prove(term uint64, best entry.Position) bool {
 		p.past = max(p.past, vouched)
 	}
 	p.ticket = p.past + ticketStride
-	p.lacking = slices.DeleteFunc(needed, func(name string) bool { return p.promises[name].Ticket >= p.ticket })
+	p.lacking = slices.DeleteFunc(needed, func(run entry.Run) bool { return p.promises[run].Ticket >= p.ticket })
 	return len(p.lacking) == 0
 }
 
-// sharesFate reports whether a coordinator's disk would have been put back with a voter's, and so is no second witness.
-// A machine that has most of the voters, as in a rehearsal, is beyond any such guard.
-func (n *Node) sharesFate(machine uint64) bool {
-	var sharing int
-	for _, name := range n.known.Voters() {
-		if a, answered := n.recovery.answers[name]; answered && a.machine == machine || name == n.cfg.Name && n.cfg.Machine == machine {
-			sharing++
+// weighPromises finds the runs that are lacking or ahead. A run that is not needed proves nothing, but its mark can still disprove.
+func (n *Node) weighPromises(needed []entry.Run, best entry.Position) {
+	p := &n.recovery.proof
+	p.lacking = slices.DeleteFunc(slices.Clone(needed), func(run entry.Run) bool { return p.promises[run].Nonce != 0 })
+	p.ahead, p.ended = nil, false
+	for run, promise := range p.promises {
+		if best.Behind(promise.Mark) && !n.cfg.skipMarks {
+			p.ahead = append(p.ahead, run)
+		}
+		if slices.Contains(namesOf(p.lacking), run.Name()) {
+			p.ended = true
 		}
 	}
-	return machine == 0 || sharing > 0 && sharing < n.known.Quorum()
+}
+
+// mayHaveChangedTwice reports whether the members may be two changes past the known ones, so that majorities need not overlap.
+// A second change waits for a mark past the first (see mayChangeMembers). The holder soon applies all that marks confirm.
+func (n *Node) mayHaveChangedTwice(best entry.Position) bool {
+	holder := n.holder(best)
+	for _, promise := range n.recovery.proof.promises {
+		if holder.changing && holder.final.Behind(promise.Mark) {
+			return true
+		}
+	}
+	return false
 }

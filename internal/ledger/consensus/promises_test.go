@@ -19,8 +19,11 @@ type simCoordinator struct {
 	mark           entry.Position
 	list           entry.Coordinators
 	ticket         uint64
-	machine        uint64
+	fence          entry.Fence
+	run            uint64
 	away           bool
+	// reaches, if set, says which machines are on its side of a partition.
+	reaches func(*machine) bool
 }
 
 // A service is a sim with coordinators. Its promise is that no returned entry is lost: one that was only committed may be.
@@ -28,7 +31,10 @@ type service struct {
 	*sim
 	coordinators []*simCoordinator
 	noBarrier    bool
-	replyLag     int
+	lateCheckIns bool
+	// attentive keeps coordinators from going away, so that proofs are frequent. Spares then join and leave too.
+	attentive bool
+	replyLag  int
 	// events are the messages on their way between coordinators and replicas, by the step at which they arrive.
 	events map[int][]func()
 	// replies wait for a leader to apply its entry.
@@ -44,16 +50,24 @@ type awaitedEntry struct {
 
 func newService(t *testing.T, seed uint64, replicas int, rules Config) *service {
 	t.Helper()
-	s := &service{sim: newSim(seed, replicas, 0, rules), events: map[int][]func(){}, replies: map[awaitedEntry]func(){}}
+	return newServiceWithSpares(t, seed, replicas, 0, rules)
+}
+
+func newServiceWithSpares(t *testing.T, seed uint64, replicas, spares int, rules Config) *service {
+	t.Helper()
+	s := &service{sim: newSim(seed, replicas, spares, rules), events: map[int][]func(){}, replies: map[awaitedEntry]func(){}}
 	require.True(t, s.serves(1000))
 	s.excused = true
+	for _, spare := range s.machines[replicas:] { // so that its lost disk counts against the bound
+		s.memberships[0] = s.memberships[0].With(entry.Replica{Name: spare.name})
+	}
 	s.onApply = func(m *machine, e *raftpb.Entry) {
 		if reply := s.replies[awaitedEntry{m.node, entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}}]; reply != nil {
 			reply()
 		}
 	}
 	for _, name := range []string{"x", "y", "z"} {
-		s.coordinators = append(s.coordinators, &simCoordinator{name: name, raised: 1, machine: 7})
+		s.coordinators = append(s.coordinators, &simCoordinator{name: name, raised: 1, run: 1})
 	}
 	require.True(t, s.returns(100))
 	s.play(10) // until followers know that the first list is committed
@@ -72,12 +86,16 @@ func (s *service) postAfter(steps int, c *simCoordinator, arrive func()) {
 	}
 }
 
-// save is also a check-in, and lowers the barrier.
+// save is also a check-in while the barrier is up, and lowers it. Otherwise it may overtake the check-ins, but brings a mark.
 func (s *service) save(c *simCoordinator, m *machine) {
-	raised, checkIn := c.raised, entry.CheckIn{Name: c.name, Kept: c.mark, Ticket: c.ticket}
+	raised, checkIn := c.raised, entry.CheckIn{Name: c.name, Number: c.run, Kept: c.mark, Ticket: c.ticket, Fence: c.fence}
+	if c.passed != raised {
+		checkIn.Barrier = raised
+	}
+	overtakes := checkIn.Barrier == 0 && s.lateCheckIns
 	s.post(c, func() {
 		s.on(m, func(n *Node) {
-			if n.HearCheckIn(checkIn) != nil {
+			if overtakes && !n.holds(checkIn.Kept) || !overtakes && n.HearCheckIn(checkIn) != nil {
 				return
 			}
 			n.KeepList(int64(s.now), []string{"x", "y", "z"})
@@ -97,7 +115,7 @@ func (s *service) hearReply(c *simCoordinator, raised uint64, log []*raftpb.Entr
 	if c.passed, c.mark = raised, later(c.mark, end(log)); c.list.At.Behind(list.At) {
 		c.list = list
 	}
-	if list.Exists() && !c.list.Serves(c.name, list.At) {
+	if list.Exists() && !c.list.Serves(c.name, c.run, list.At) {
 		return
 	}
 	if common := min(len(log), len(s.returned)); common > 0 && !same(log[common-1], s.returned[common-1]) {
@@ -123,9 +141,24 @@ func (s *service) promise(c *simCoordinator, plea entry.Plea) entry.Promise {
 		c.ticket = plea.Ticket
 		s.tickets++
 	}
-	return entry.Promise{
-		Nonce: plea.Nonce, Ticket: c.ticket, Mark: later(c.mark, c.list.At), Listed: c.list.Names(), FromDisk: c.passed == 0, Machine: c.machine,
+	c.fence = c.fence.With(plea.Fence)
+	return entry.Promise{Nonce: plea.Nonce, Ticket: c.ticket, Run: c.run, Mark: later(c.mark, c.list.At), Listed: c.list.Runs(), Fence: c.fence}
+}
+
+func (s *service) restart(c *simCoordinator) {
+	c.raised++
+	c.run = s.rand.Uint64() | 1
+}
+
+// replaceCoordinators sends them all away, and starts one that the list has never had.
+func (s *service) replaceCoordinators() *simCoordinator {
+	for _, c := range s.coordinators {
+		c.away = true
 	}
+	s.play(5)
+	newcomer := &simCoordinator{name: "w", raised: 1, run: 1}
+	s.coordinators = append(s.coordinators, newcomer)
+	return newcomer
 }
 
 func (s *service) serve() {
@@ -136,11 +169,11 @@ func (s *service) serve() {
 	for _, c := range s.coordinators {
 		for _, m := range s.machines {
 			switch {
-			case m.node == nil || s.rand.IntN(4) > 0:
+			case m.node == nil || s.rand.IntN(4) > 0 || c.reaches != nil && !c.reaches(m):
 			case m.node.Status().Leader:
 				s.save(c, m)
 			case !m.node.Status().Led:
-				s.offer(c, m, entry.Promise{})
+				s.offer(c, m, entry.Promise{Run: c.run, Ticket: c.ticket})
 			}
 		}
 	}
@@ -159,7 +192,7 @@ func (s *service) returns(limit int) bool {
 	return s.until(limit, func() bool {
 		s.serve()
 		return !slices.ContainsFunc(s.coordinators, func(c *simCoordinator) bool {
-			return !c.away && (c.mark.Index < goal || !c.list.Serves(c.name, c.list.At))
+			return !c.away && (c.mark.Index < goal || !c.list.Serves(c.name, c.run, c.list.At))
 		})
 	})
 }
@@ -198,11 +231,17 @@ func (s *service) betray(leader *machine, steps int) *machine {
 
 // emptyShutOut does what an operator must for a replica that applied entries which nobody was given, and which an old disk lost.
 func (s *service) emptyShutOut() {
+	latest := s.returned
+	for _, m := range s.machines { // The rest may have gone on with entries that nobody has been given either.
+		if committed := m.disk.entries[:m.disk.commit]; end(latest).Behind(end(committed)) {
+			latest = committed
+		}
+	}
 	for _, m := range s.machines {
 		if m.node == nil || !s.mayForget(m) {
 			continue
 		}
-		if at := min(int(m.node.applied), len(s.returned)); at > 0 && !same(m.disk.entries[at-1], s.returned[at-1]) {
+		if at := min(int(m.node.applied), len(latest)); at > 0 && !same(m.disk.entries[at-1], latest[at-1]) {
 			s.forget(m, &disk{})
 		}
 	}
@@ -213,9 +252,13 @@ func (s *service) suffer() error {
 	for range 30 {
 		switch c, leader := s.coordinators[s.rand.IntN(3)], s.leader(); s.rand.IntN(8) {
 		case 0, 1:
-			c.away = !c.away
+			if !s.attentive {
+				c.away = !c.away
+			} else if leader != nil {
+				s.changeMembership(leader)
+			}
 		case 2:
-			c.raised, c.passed = c.raised+1, 0
+			s.restart(c)
 		case 3, 4:
 			if leader != nil {
 				s.replyLag = 40 * s.rand.IntN(2)
@@ -248,11 +291,14 @@ func TestNoReturnedEntryIsLostWhenMajoritiesGoOnByPromises(t *testing.T) {
 			t.Parallel()
 			var tickets int
 			for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
-				s := newService(t, seed, replicas, Config{})
-				if err := s.suffer(); err != nil {
-					t.Errorf("seed %d: %v", seed, err)
+				for spares := range 2 {
+					s := newServiceWithSpares(t, seed, replicas, spares, Config{})
+					s.attentive = spares > 0
+					if err := s.suffer(); err != nil {
+						t.Errorf("seed %d with %d spares: %v", seed, spares, err)
+					}
+					tickets += s.tickets
 				}
-				tickets += s.tickets
 			}
 			t.Logf("coordinators kept %d tickets", tickets)
 			require.Positive(t, tickets)
@@ -290,18 +336,17 @@ func (s *service) restartBesideTheDead(steps int) *machine {
 	return m
 }
 
-func TestARestartNeedsOnlyTheCoordinatorsThatTheLogLists(t *testing.T) {
+func TestARestartNeedsEveryEnrolledCoordinator(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		s := newService(t, 1, replicas, Config{})
-		s.coordinators[2].away = true
-		m := s.restartBesideTheDead(2 * urgentTicks)
+		m := s.restartBesideTheDead(160)
 		require.True(t, s.returns(80), "%s", s.sim)
 		require.Zero(t, m.node.doubted, "open challenges are kept")
 
 		s = newService(t, 1, replicas, Config{})
 		s.coordinators[2].away = true
-		m = s.restartBesideTheDead(1)
+		m = s.restartBesideTheDead(160)
 		require.False(t, s.returns(500))
 		lacking, _ := m.node.Unproven()
 		require.Equal(t, []string{"z"}, lacking)
@@ -310,34 +355,57 @@ func TestARestartNeedsOnlyTheCoordinatorsThatTheLogLists(t *testing.T) {
 	}
 }
 
-func TestACoordinatorThatReturnsServesOnlyOnceNoRecoveryCanMissIt(t *testing.T) {
+func TestANewCoordinatorServesOnlyOnceNoRecoveryCanMissIt(t *testing.T) {
 	t.Parallel()
 	for _, skip := range []bool{false, true} {
 		s := newService(t, 1, 3, Config{skipVouching: skip})
-		x, y, z := s.coordinators[0], s.coordinators[1], s.coordinators[2]
-		z.away = true
-		s.play(awayTicks + 40)
-		x.away, y.away = true, true
-		s.play(5)
-		z.away = false
+		newcomer := s.replaceCoordinators()
 		s.betray(s.leader(), 60)
-		x.away, y.away, z.away = false, false, true
+		for _, c := range s.coordinators {
+			c.away = c == newcomer
+		}
 		require.True(t, s.returns(200))
 		require.Equal(t, skip, s.violation != nil, "%v", s.violation)
 	}
 }
 
-func TestAPromiseFromDiskEndsTheEpochAndIsNoGoodOnAReplicasMachine(t *testing.T) {
+func TestARestartedCoordinatorProvesNothing(t *testing.T) {
 	t.Parallel()
-	for _, shared := range []bool{false, true} {
-		s := newService(t, 1, 3, Config{})
-		m, x := s.restartBesideTheDead(10), s.coordinators[0]
-		if x.raised, x.passed = x.raised+1, 0; shared {
-			m.node.cfg.Machine = x.machine
-		}
-		require.Equal(t, !shared, s.returns(200))
-		require.Equal(t, !shared, m.node.doubted != 0)
+	s := newService(t, 1, 3, Config{})
+	m := s.restartBesideTheDead(10)
+	s.restart(s.coordinators[0])
+	require.False(t, s.returns(200))
+	lacking, _ := m.node.Unproven()
+	require.Empty(t, lacking, "starting a coordinator would not help")
+	s.revive()
+	require.True(t, s.returns(200))
+}
+
+func TestACoordinatorThatRestartedBesideADeadReplicaCanPromise(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 3, Config{})
+	m := s.restartBesideTheDead(10)
+	require.True(t, s.returns(80))
+	for _, c := range s.coordinators {
+		s.restart(c)
 	}
+	s.play(2 * presentTicks)
+	s.crash(m)
+	s.start(m)
+	require.True(t, s.returns(80))
+}
+
+func TestACoordinatorThatReturnsServesWhileAReplicaAndAllOthersAreDead(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 3, Config{})
+	s.crash(s.machine(s.followers(s.leader())))
+	s.coordinators[2].away = true
+	s.play(600)
+	for _, c := range s.coordinators {
+		c.away = !c.away
+	}
+	s.restart(s.coordinators[2])
+	require.True(t, s.returns(200))
 }
 
 func TestAMajorityThatRestartsKeepsTheEpochOnlyOnTheWordOfEveryRunningCoordinator(t *testing.T) {
@@ -345,7 +413,7 @@ func TestAMajorityThatRestartsKeepsTheEpochOnlyOnTheWordOfEveryRunningCoordinato
 	for fault, injure := range map[string]func(*simCoordinator){
 		"none":      func(*simCoordinator) {},
 		"away":      func(c *simCoordinator) { c.away = true },
-		"restarted": func(c *simCoordinator) { c.raised, c.passed = c.raised+1, 0 },
+		"restarted": func(c *simCoordinator) { c.raised, c.run = c.raised+1, 3 },
 	} {
 		s := newService(t, 1, 3, Config{})
 		for _, m := range s.machines[:2] {
@@ -392,12 +460,7 @@ func TestAcknowledgementsOfDifferentMomentsAdmitNoCoordinator(t *testing.T) {
 	t.Parallel()
 	for _, restarted := range []bool{true, false} {
 		s := newService(t, 1, 3, Config{})
-		x, y, z, leader := s.coordinators[0], s.coordinators[1], s.coordinators[2], s.leader()
-		z.away = true
-		s.play(awayTicks + 40)
-		x.away, y.away = true, true
-		s.play(5)
-		z.away = false
+		z, leader := s.replaceCoordinators(), s.leader()
 		if restarted {
 			s.cutOff(s.betray(leader, 20).name)
 		} else { // With no new run to hear of, the leader still counts what b acknowledged.
@@ -406,14 +469,14 @@ func TestAcknowledgementsOfDifferentMomentsAdmitNoCoordinator(t *testing.T) {
 			old, noted := b.disk.clone(), b.progress
 			s.cutOff(names[1:])
 			s.play(20)
-			require.Contains(t, z.list.Names(), "z", "b has acknowledged it")
+			require.Contains(t, z.list.Runs(), entry.RunOf(z.name, z.run), "b has acknowledged it")
 			s.crash(b)
 			b.disk, b.progress, b.forgetful = old, noted, true
 			s.blocked = nil
 		}
 		s.play(100)
-		require.Contains(t, z.list.Names(), "z")
-		require.False(t, z.list.Serves("z", z.list.At))
+		require.Contains(t, z.list.Runs(), entry.RunOf(z.name, z.run))
+		require.False(t, z.list.Serves(z.name, z.run, z.list.At))
 		s.blocked = nil
 		s.revive()
 		require.True(t, s.returns(100), "with every voter there, it needs no other coordinator")

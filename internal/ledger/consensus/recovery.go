@@ -38,6 +38,9 @@ type recovery struct {
 	// majorityAt is the tick at which a majority had answered, or 0.
 	majorityAt int
 	proof      proof
+	// ticketHeard is the latest that a coordinator has shown, and proven says that a proof has vouched for this run.
+	ticketHeard uint64
+	proven      bool
 
 	// settled is set once a round has closed. Until then Raft hears nothing.
 	settled bool
@@ -230,7 +233,7 @@ func (n *Node) closeRound() {
 		n.askAgain()
 	case n.saveEpoch(term, best):
 	default:
-		if best.Index > 0 && n.doubtLog(term) && leader.leader {
+		if best.Index > 0 && !r.proven && n.doubtLog(term) && leader.leader {
 			term++ // so that it is elected again, and hears of the doubt
 		}
 		n.settle(term, best)

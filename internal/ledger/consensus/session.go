@@ -29,6 +29,8 @@ type peer struct {
 	conflicts bool
 	// While it conflicts, shutOut says that this log's history has replaced its own, and later that its log's is the later.
 	shutOut, later bool
+	// knows has the generations that it last listed.
+	knows entry.Generations
 	// unanswered has the nonces of asks that wait for its generation to be noted.
 	unanswered []uint64
 	pace       pace
@@ -120,7 +122,7 @@ func (n *Node) meet(p *peer, m Message) {
 	// A later history is believed only from a replica that holds it, and that leads or has accepted
 	// this log. It may be that of a force on a fast clock, which a later force has replaced.
 	vouched := m.standing.final.History() == m.view.History && (m.standing.leader || m.kind == kindAnswer)
-	if m.view.After(n.known) && (vouched || !m.view.History.Replaces(n.known.History)) {
+	if m.view.After(n.known) && (vouched || !m.view.History.Replaces(n.known.History)) && !n.gaveUp(m.view) {
 		n.known = m.view
 	}
 	if p.final.Behind(m.standing.final.Position) {
@@ -261,7 +263,7 @@ func (n *Node) standing() standing {
 		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
 		leader: n.role == raft.StateLeader, settled: n.recovery.settled, intact: n.intact(),
 		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
-		listed: n.listing.named(), ticket: n.listing.latest().Ticket, machine: n.cfg.Machine,
+		listed: n.listing.named(), ticket: n.listing.latest().Ticket,
 	}
 }
 

@@ -121,8 +121,8 @@ type sim struct {
 
 	twins     bool
 	twin      *machine
-	reachTwin uint64                // a bit for each sender
-	recovered map[string]generation // the latest that has, by name
+	reachTwin uint64                      // a bit for each sender
+	recovered map[string]entry.Generation // the latest that has, by name
 
 	committed   []*raftpb.Entry
 	membership  entry.Membership // at the end of committed
@@ -135,7 +135,7 @@ type sim struct {
 }
 
 func newSim(seed uint64, founders, spares int, rules Config, options ...func(*sim)) *sim {
-	s := &sim{rand: rand.New(rand.NewPCG(seed, 1)), rules: rules, leaders: map[uint64]string{}, recovered: map[string]generation{}}
+	s := &sim{rand: rand.New(rand.NewPCG(seed, 1)), rules: rules, leaders: map[uint64]string{}, recovered: map[string]entry.Generation{}}
 	for _, option := range options {
 		option(s)
 	}

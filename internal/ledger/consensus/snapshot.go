@@ -33,7 +33,7 @@ type Install struct {
 	spent    uint64
 	floor    entry.Position
 	emptied  bool
-	known    generations
+	known    entry.Generations
 	doubted  uint64
 }
 

@@ -3,7 +3,9 @@ package entry
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -12,8 +14,36 @@ import (
 	"regioncheck/internal/base/version"
 )
 
-// Listing is the keeping of Coordinators in the log, and all that rests on it.
-var Listing = version.Since(version.V2, "restarting a replica while another is absent")
+var (
+	// Listing is the keeping of Coordinators in the log.
+	Listing = version.Since(version.V2, "listing the coordinators in the ledger")
+	// Promising is the naming of their runs there, and the promises that rest on that.
+	Promising = version.Since(version.V3, "restarting a replica while another is absent")
+)
+
+// A Run names one process of a coordinator. Only that process knows what it has returned: its disk may be copied, or put back.
+// It is the coordinator's name, a slash and a random number. Before Promising it is only the name.
+type Run string
+
+// RunOf returns the run with that number, which is 0 before Promising.
+func RunOf(name string, number uint64) Run {
+	if number == 0 {
+		return Run(name)
+	}
+	return Run(fmt.Sprintf("%s/%x", name, number))
+}
+
+// Name returns the coordinator's.
+func (r Run) Name() string {
+	name, _, _ := strings.Cut(string(r), "/")
+	return name
+}
+
+// Unnumbered reports whether r stands for any process of its coordinator, so that none can speak for it.
+func (r Run) Unnumbered() bool { return r.Name() == string(r) }
+
+// ReadRuns reads a list of runs.
+func ReadRuns(r *codec.Reader) []Run { return codec.List(r, func() Run { return Run(r.Bytes()) }) }
 
 // CoordinatorsKey is the entry of the catalog that holds Coordinators. Only a leader writes it.
 const CoordinatorsKey = "ledger-coordinators/"
@@ -31,29 +61,35 @@ type Coordinators struct {
 	Ticket uint64 `json:"ticket"`
 }
 
-// Listed is one coordinator on the list.
+// Listed is one run of a coordinator on the list.
 type Listed struct {
-	Name string `json:"name"`
+	Name   string `json:"name"`
+	Number uint64 `json:"run,omitzero"`
 	// Joining says that it may not serve yet, since a recovery could still overlook it.
 	Joining bool `json:"joining"`
 	// Since is the entry from which it has been joining, or serving.
 	Since Position `json:"since"`
 }
 
+// Run returns the member's.
+func (m Listed) Run() Run { return RunOf(m.Name, m.Number) }
+
 // Exists reports whether there is a list.
 func (l Coordinators) Exists() bool { return l.At.Index > 0 }
 
-// Serves reports whether the named coordinator may serve, and has done so without a break since the given list's entry.
-func (l Coordinators) Serves(name string, since Position) bool {
-	return slices.ContainsFunc(l.Members, func(m Listed) bool { return m.Name == name && !m.Joining && !since.Behind(m.Since) })
+// Serves reports whether a run may serve, and has done so without a break since the given list's entry.
+func (l Coordinators) Serves(name string, number uint64, since Position) bool {
+	return slices.ContainsFunc(l.Members, func(m Listed) bool {
+		return m.Name == name && m.Number == number && !m.Joining && !since.Behind(m.Since)
+	})
 }
 
-// Names returns those of all the members.
-func (l Coordinators) Names() (names []string) {
+// Runs returns those of all the members.
+func (l Coordinators) Runs() (runs []Run) {
 	for _, m := range l.Members {
-		names = append(names, m.Name)
+		runs = append(runs, m.Run())
 	}
-	return names
+	return runs
 }
 
 // Append appends the list as a field of a message or a note.
@@ -108,17 +144,31 @@ type CheckIn struct {
 	Ticket uint64
 	// Barrier, unless it is 0, asks the leader to commit a new entry before it replies.
 	Barrier uint64
+	// Number is its run's. Before Promising it is 0, and neither it nor Fence is sent.
+	Number uint64
+	Fence  Fence
 }
+
+// Run returns the sender's.
+func (c CheckIn) Run() Run { return RunOf(c.Name, c.Number) }
 
 // Append appends the request's encoding.
 func (c CheckIn) Append(b []byte) []byte {
-	return codec.AppendUvarints(codec.AppendBytes(b, c.Name), c.Kept.Term, c.Kept.Index, c.Ticket, c.Barrier)
+	b = codec.AppendUvarints(codec.AppendBytes(b, c.Name), c.Kept.Term, c.Kept.Index, c.Ticket, c.Barrier)
+	if c.Number == 0 {
+		return b
+	}
+	return c.Fence.Append(codec.AppendUvarints(b, c.Number))
 }
 
 // DecodeCheckIn reads what Append wrote.
 func DecodeCheckIn(b []byte) (CheckIn, error) {
 	r := codec.NewReader(b)
 	c := CheckIn{Name: string(r.Bytes()), Kept: Position{Term: r.Uvarint(), Index: r.Uvarint()}, Ticket: r.Uvarint(), Barrier: r.Uvarint()}
+	if r.Len() > 0 {
+		c.Number = r.Uvarint()
+		c.Fence = ReadFence(&r)
+	}
 	r.Require(c.Name != "" && len(c.Name) <= MaxName && utf8.ValidString(c.Name))
 	return c, r.Close()
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +38,7 @@ func (e *engine) publishList() {
 		list := e.node.Coordinators()
 		e.listing.list.Store(&list)
 		if e.status.Leader {
-			e.cfg.Log.Info("the coordinators that a restart may need are now", "coordinators", list.Names())
+			e.cfg.Log.Info("the coordinators that a restart may need are now", "coordinators", list.Runs())
 		}
 	}
 }
@@ -108,27 +107,4 @@ func (e *engine) hearPromise(c *call, request []byte) ([]byte, error) {
 	}
 	plea, err := ask(e, func() entry.Plea { return e.node.HearPromise(c.from, promise) })
 	return plea.Append(nil), err
-}
-
-// callers counts each node's connections.
-type callers struct {
-	mu   sync.Mutex
-	open map[string]int
-}
-
-// countCaller tells the node when another has hung up, which is the quickest sign that it has died.
-func (r *Replica) countCaller(name string, change int) {
-	r.callers.mu.Lock()
-	if r.callers.open == nil {
-		r.callers.open = map[string]int{}
-	}
-	r.callers.open[name] += change
-	r.callers.mu.Unlock()
-	_ = r.use(func(e *engine) { // A new engine goes by silence alone.
-		e.post(func() {
-			r.callers.mu.Lock()
-			defer r.callers.mu.Unlock()
-			e.node.SetConnected(name, r.callers.open[name] > 0)
-		})
-	})
 }

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"regioncheck/internal/base/machine"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -116,7 +115,6 @@ func newEngine(r *Replica) (*engine, error) {
 		cfg.Gap = gap
 		e.metrics.damaged.Inc()
 	}
-	cfg.Machine = machine.ID()
 	if cfg.Coordinators, err = e.storedList(); err == nil {
 		e.node, err = consensus.New(cfg)
 	}

@@ -94,7 +94,6 @@ type Replica struct {
 	measured measurements
 	twins    twins.Watch
 	forks    forks
-	callers  callers
 	// revoked is what Config.Revoked last returned. It is nil until the data folder has been read.
 	revoked atomic.Pointer[map[string]bool]
 	// supersededAt is when it last learned that its peers have met a later run of it.

@@ -89,9 +89,6 @@ func (r *Replica) serve(raw net.Conn) {
 	working.Go(func() { r.sendAnnouncements(ctx, conn) })
 	working.Go(func() { conn.Drain(ctx) })
 
-	r.countCaller(peer.Name, 1)
-	defer r.countCaller(peer.Name, -1)
-
 	var fromReplica bool // and not from a tool with its credentials
 	inlet := r.arrivals.Connect(func(payload []byte) error { return r.receive(peer.Name, payload) })
 	defer inlet.Close()

@@ -7,6 +7,7 @@ package main
 func (m *model) give(s *state, r, c int) {
 	round, co := &s.replicas[r].round, s.coordinators[c]
 	m.raiseBarrier(s, c)
+	s.coordinators[c].fenced = co.fenced || m.with(fence) && s.knowing().has(r)
 	round.promised |= only(c)
 	round.mark = s.later(round.mark, co.mark)
 	round.named |= s.entries[co.mark].roster
@@ -50,14 +51,14 @@ func (m *model) proposeRosters(s *state, r int, next visit) {
 	last := s.entries[log]
 	write := func(roster, joining set, ticket uint8) {
 		t := *s
-		e := t.write(r, last.out, roster)
+		e := m.write(&t, r, last.out, roster)
 		t.entries[e].joining, t.entries[e].ticket = joining, max(last.ticket, ticket)
 		next(step{spends: true, text: "{r} writes {e}", r: r, e: e}, &t)
 	}
 	for c := range m.coordinators {
 		if !last.roster.has(c) {
 			write(last.roster|only(c), last.joining|only(c), 0)
-		} else if last.listed()&^only(c) != 0 {
+		} else if last.listed()&^only(c) != 0 && !m.with(keepEnrolled) {
 			write(last.roster&^only(c), last.joining&^only(c), 0)
 		}
 		if !last.joining.has(c) {
@@ -85,7 +86,7 @@ func (e entry) listed() set { return e.roster &^ e.joining }
 func (m *model) replyIfListed(s *state, c int, next visit) {
 	co := &s.coordinators[c]
 	for e := co.barrier; e < s.written; e++ {
-		if s.entries[e].committed {
+		if s.entries[e].committed && m.passesFence(s, c, e) {
 			t := *s
 			t.entries[e].returned = s.entries[e].returned || e > 0 && s.entries[e].listed().has(c)
 			t.coordinators[c].mark = s.later(co.mark, e)

@@ -17,6 +17,7 @@ var designs = []struct {
 	{"both", firstIdea | secondIdea},
 	{"chosen", chosen},
 	{"built", built},
+	{"bound", bound},
 }
 
 // strict is the chosen design where no coordinator's disk is believed.
@@ -57,6 +58,17 @@ func (m model) puttingBack(coordinators int) model {
 	return m
 }
 
+func (m model) withTwins() model {
+	m.twins = true
+	m.tickets++
+	return m
+}
+
+func (m model) withForces() model {
+	m.forces = true
+	return m
+}
+
 func (m model) walking(walks int) model {
 	m.walks = walks
 	return m.stepByStep()
@@ -94,6 +106,12 @@ var quick = []check{
 
 	{"built", harmless, on3(built, 2, 1).inOneStep()},
 	{"built, with no barrier", verdictLost, on3(built&^barrier, 2, 1).inOneStep()},
+
+	{"today, a replica runs twice", harmless, on3(today, 2, 0).inOneStep().withTwins()},
+	{"built, a replica runs twice", verdictTwice, on3(built, 2, 0).inOneStep().withTwins()},
+	{"bound, a replica runs twice", harmless, on3(bound, 2, 0).inOneStep().withTwins()},
+	{"built, a coordinator put back too", verdictLost, on3(built, 2, 1).inOneStep().among(1).puttingBack(1)},
+	{"bound, a coordinator put back too", harmless, on3(bound, 2, 1).inOneStep().among(1).puttingBack(1)},
 }
 
 var thorough = []check{
@@ -135,6 +153,16 @@ var thorough = []check{
 	{"built", harmless, on5(built, 2, 2)},
 	{"walk: built", harmless, on3(built, 8, 5).among(3).walking(walks)},
 	{"walk: built", harmless, on5(built, 8, 5).among(3).walking(walks)},
+
+	{"built, with a force", verdictLost, on3(built, 3, 2).inOneStep().withForces()},
+	{"bound, with a force", harmless, on3(bound, 2, 2).inOneStep().withForces()},
+	{"bound, with no fence", verdictTwice, on3(bound&^fence, 2, 0).withTwins()},
+	{"bound, a replica runs twice", harmless, on3(bound, 3, 0).withTwins()},
+	{"bound, a replica runs twice", harmless, on3(bound, 2, 1).withTwins()},
+	{"bound, a replica runs twice", harmless, on5(bound, 2, 0).withTwins()},
+	{"walk: bound, a replica runs twice", harmless, on3(bound, 8, 4).among(3).withTwins().walking(walks)},
+	{"walk: bound, a replica runs twice", harmless, on5(bound, 8, 4).among(3).withTwins().walking(walks / 4)},
+	{"walk: bound, with a force", harmless, on3(bound, 8, 5).among(3).withForces().walking(walks)},
 
 	{"walk: chosen, with no barrier at admission", verdictLost, on3(chosen|admitWithoutWait, 8, 5).among(3).walking(walks)},
 	{"walk: chosen, with the roster from marks alone", verdictLost, on3(chosen|rosterFromMarks, 8, 5).among(3).walking(walks)},

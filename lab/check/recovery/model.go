@@ -22,6 +22,10 @@ const (
 	clockTickets
 	// leaderAdmits: the steps in built.go.
 	leaderAdmits
+	// fence: the barrier comes down only through a majority that refuses all runs before those that were promised.
+	fence
+	// keepEnrolled: no coordinator is taken off the roster for its silence.
+	keepEnrolled
 
 	// The rest are mistakes, which the search must find.
 
@@ -49,7 +53,9 @@ const (
 	firstIdea  = today | replicasOut
 	secondIdea = today | marks | refuseOlder | trustNotes
 	chosen     = today | marks | rosterChanges | barrier | trustNotes
-	built      = chosen | leaderAdmits
+	// built is the design of release 0.6.0, and bound is the product's.
+	built = chosen | leaderAdmits
+	bound = built&^trustNotes | fence | keepEnrolled
 )
 
 // A model is a design, a cluster and the bounds of a search.
@@ -60,6 +66,8 @@ type model struct {
 	entries, restarts, tickets, putBack int
 	// atOnce makes a round a single step. Otherwise anything can happen between two answers.
 	atOnce bool
+	// twins allows one replica to run twice, and forces allows one force.
+	twins, forces bool
 	// walks, if set, is how many random runs to make in place of an exhaustive search.
 	walks int
 	// These do nothing and hear nothing. A search for safety needs none, since any node may stand still in it.
@@ -114,8 +122,8 @@ func (m *model) starts() []state {
 
 // moves visits every state that can follow s.
 func (m *model) moves(s *state, next visit) {
-	for r := range m.replicas {
-		if !m.present().has(r) {
+	for r := range m.replicas + 1 {
+		if !m.running(s).has(r) {
 			continue
 		}
 		switch s.replicas[r].role {
@@ -128,7 +136,12 @@ func (m *model) moves(s *state, next visit) {
 			m.propose(s, r, next)
 			m.replicate(s, r, next)
 		}
-		m.crash(s, r, next)
+		if r != m.original() {
+			m.crash(s, r, next)
+			m.copyDisk(s, r, next)
+			m.hearOfCopy(s, r, next)
+			m.force(s, r, next)
+		}
 	}
 	for c := range m.coordinators {
 		if !m.presentCoordinators().has(c) {

@@ -108,6 +108,6 @@ func (p phase) over(m *model, firstNew ref, s *state) bool {
 			return false
 		}
 	}
-	recorded := (!m.with(replicasOut) || e.out == p.away) && (!m.with(rosterChanges) || e.roster == e.listed() && e.roster == m.presentCoordinators())
+	recorded := (!m.with(replicasOut) || e.out == p.away) && (!m.with(rosterChanges) || m.with(keepEnrolled) || e.roster == e.listed() && e.roster == m.presentCoordinators())
 	return last >= firstNew && e.returned && (recorded || !p.lasts)
 }

@@ -12,10 +12,12 @@ func (s *state) uncounted(log ref) set {
 
 func (m *model) mayWrite(s *state) bool { return int(s.written) <= m.entries }
 
-func (s *state) write(r int, out, roster set) ref {
+func (m *model) write(s *state, r int, out, roster set) ref {
 	l, e := &s.replicas[r], s.written
 	s.entries[e] = entry{parent: l.log, term: l.term, index: s.entries[l.log].index + 1, out: out, roster: roster, acks: only(r)}
 	s.entries[e].joining, s.entries[e].ticket = s.entries[l.log].joining, s.entries[l.log].ticket
+	s.entries[e].fenced = m.with(fence) && s.knowing().has(r) && s.knowing().size() >= m.majority()
+	s.beginHistory(e)
 	s.written++
 	l.log = e
 	return e
@@ -49,33 +51,34 @@ func (s *state) noteCaughtUp(r int) {
 func (m *model) campaign(s *state, r int, next visit) {
 	log := s.replicas[r].log
 	var willing set
-	for v, voter := range s.replicas[:m.replicas] {
+	for v, voter := range s.replicas[:m.replicas+1] {
 		if voter.role != starting && !s.behind(log, voter.log) && !s.behind(log, voter.floor) {
 			willing |= only(v)
 		}
 	}
-	willing &= m.present()
+	willing &= m.running(s)
 	if !m.with(outStillVotes) {
 		willing &^= s.uncounted(log)
 	}
 	for voters := willing; voters != 0 && m.mayWrite(s); voters = (voters - 1) & willing {
-		if !voters.has(r) || voters.size() != m.majority() {
+		if !voters.has(r) || voters.size() != m.majority() || m.refuse(s, voters) {
 			continue
 		}
 		t := *s
 		var term uint8
-		for v := range m.replicas {
+		for v := range m.replicas + 1 {
 			if voters.has(v) {
 				term = max(term, s.replicas[v].term+1)
 			}
 		}
-		for v := range m.replicas {
+		for v := range m.replicas + 1 {
 			if voters.has(v) {
 				t.follow(v, term)
 			}
 		}
+		m.passOn(&t, voters)
 		t.replicas[r].role = leader
-		e := t.write(r, s.entries[log].out, s.entries[log].roster)
+		e := m.write(&t, r, s.entries[log].out, s.entries[log].roster)
 		next(step{spends: true, text: "{r} is elected by {s}, and writes {e}", r: r, s: voters, e: e}, &t)
 	}
 }
@@ -87,7 +90,7 @@ func (m *model) propose(s *state, r int, next visit) {
 	last := s.entries[s.replicas[r].log]
 	write := func(out, roster set) {
 		t := *s
-		e := t.write(r, out, roster)
+		e := m.write(&t, r, out, roster)
 		next(step{spends: true, text: "{r} writes {e}", r: r, e: e}, &t)
 	}
 	if write(last.out, last.roster); m.with(leaderAdmits) {
@@ -109,8 +112,8 @@ func (m *model) propose(s *state, r int, next visit) {
 // replicate gives a follower the leader's log up to any entry of the leader's term.
 func (m *model) replicate(s *state, l int, next visit) {
 	term := s.replicas[l].term
-	for f, to := range s.replicas[:m.replicas] {
-		if f == l || !m.present().has(f) || to.role == starting || to.term > term {
+	for f, to := range s.replicas[:m.replicas+1] {
+		if f == l || !m.running(s).has(f) || to.role == starting || to.term > term || m.refuse(s, only(l)|only(f)) {
 			continue
 		}
 		for upTo := s.replicas[l].log; s.entries[upTo].term == term; upTo = s.entries[upTo].parent {
@@ -162,6 +165,16 @@ func (m *model) restart(s *state, r int) {
 	s.replicas[r] = replica{role: starting, term: old.term, log: old.log, forgot: old.forgot}
 }
 
+func (m *model) forgetful(s *state) set {
+	all := s.copied
+	for p := range m.replicas {
+		if s.replicas[p].forgot {
+			all |= only(p)
+		}
+	}
+	return all
+}
+
 // crash restarts a replica on its own disk, or on any older one. No note survives that: the whole machine is put back.
 // The fault bound is that only a minority have forgotten at any one time.
 func (m *model) crash(s *state, r int, next visit) {
@@ -173,17 +186,13 @@ func (m *model) crash(s *state, r int, next visit) {
 	m.restart(&whole, r)
 	next(step{spends: true, text: "{r} restarts", r: r}, &whole)
 
-	forgetful := only(r)
-	for p := range m.replicas {
-		if s.replicas[p].forgot {
-			forgetful |= only(p)
-		}
-	}
+	forgetful := m.forgetful(s) | only(r)
 	for log := range s.written {
 		if forgetful.size() >= m.majority() || s.behind(s.replicas[r].log, log) {
 			continue
 		}
 		t := whole
+		t.told &^= only(r)
 		t.replicas[r] = replica{role: starting, term: s.entries[log].term, log: log, forgot: true}
 		next(step{spends: true, text: "{r} is put back to {e}", r: r, e: log}, &t)
 	}

@@ -26,15 +26,15 @@ func TestWhichOutagesEachDesignEnds(t *testing.T) {
 }
 
 var endedBy = map[string][]string{
-	"two down, a third restarts":             {"out", "marks", "both", "chosen", "built"},
-	"a gray follower, the leader restarts":   {"out", "marks", "both", "chosen", "built"},
-	"one of five down, two restart":          {"out", "marks", "both", "chosen", "built"},
+	"two down, a third restarts":             {"out", "marks", "both", "chosen", "built", "bound"},
+	"a gray follower, the leader restarts":   {"out", "marks", "both", "chosen", "built", "bound"},
+	"one of five down, two restart":          {"out", "marks", "both", "chosen", "built", "bound"},
 	"a power cut, one of three stays off":    {"marks", "both", "chosen", "built"},
 	"a power cut, one of five stays off":     {"marks", "both", "chosen", "built"},
 	"a zone away, then restarts in turn":     {"out", "both", "chosen", "built"},
-	"a cut moves from zone to zone":          {"today", "marks", "chosen", "built"},
-	"a round is given up half way":           {"today", "out", "chosen", "built"},
-	"the whole roster dies":                  {"today", "out", "marks", "both", "chosen", "built"},
-	"the same, beside a dead replica":        {"today", "out", "marks", "both"},
+	"a cut moves from zone to zone":          {"today", "marks", "chosen", "built", "bound"},
+	"a round is given up half way":           {"today", "out", "chosen", "built", "bound"},
+	"the whole roster dies":                  {"today", "out", "marks", "both", "chosen", "built", "bound"},
+	"the same, beside a dead replica":        {"today", "out", "marks", "both", "bound"},
 	"shared machines: one dead, one reboots": {"out", "both"},
 }

@@ -60,6 +60,7 @@ func (m *model) askAtOnce(s *state, r int, next visit) {
 func (m *model) hear(s *state, r, p int) {
 	round, peer := &s.replicas[r].round, s.replicas[p]
 	round.heard |= only(p)
+	m.passOn(s, only(r)|only(p))
 	round.term = max(round.term, peer.term)
 	round.best = s.later(round.best, peer.log)
 	if peer.role != starting {

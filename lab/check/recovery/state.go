@@ -3,7 +3,7 @@ package main
 import "math/bits"
 
 const (
-	maxReplicas     = 5
+	maxReplicas     = 6 // five, and the original of a copy
 	maxCoordinators = 3
 	maxEntries      = 12
 	// A term is an era in its high bits, and a count of elections in these low ones.
@@ -36,6 +36,8 @@ type entry struct {
 	returned  bool
 	// heldByAll is set if somebody is joining, and there has been a moment at which every replica followed with this entry.
 	heldByAll bool
+	// fenced is set if its leader and a majority refused the original of a copied replica when it was written.
+	fenced bool
 }
 
 type role uint8
@@ -83,6 +85,8 @@ type coordinator struct {
 	barrier ref
 	// restarted is set while all that it knows comes from its disk.
 	restarted bool
+	// fenced is set once it has promised a run that knows of the copy.
+	fenced bool
 }
 
 // A state is the whole cluster. It has only bytes, so that it can be hashed as it lies in memory.
@@ -94,6 +98,9 @@ type state struct {
 	restarts     uint8
 	putBack      uint8 // how many coordinators have been
 	clock        uint8 // the last ticket, if tickets go by the clocks too
+	// copied has the replica that runs twice, if any, and told those that have heard of its copy.
+	copied, told set
+	forced       bool
 }
 
 // behind orders logs as Raft does.
@@ -180,6 +187,9 @@ func (s *state) canonical(n int) state {
 	for to, from := range order[:n] {
 		place[from] = to
 	}
+	for original := n; original < maxReplicas; original++ {
+		place[original] = original
+	}
 	rename := func(old set) (renamed set) {
 		for ; old != 0; old &= old - 1 {
 			renamed |= only(place[bits.TrailingZeros8(uint8(old))])
@@ -187,6 +197,7 @@ func (s *state) canonical(n int) state {
 		return renamed
 	}
 	c := *s
+	c.copied, c.told = rename(s.copied), rename(s.told)
 	for to, from := range order[:n] {
 		c.replicas[to] = s.replicas[from]
 		c.replicas[to].round.heard = rename(s.replicas[from].round.heard)
