@@ -3,32 +3,90 @@ package enrol
 import (
 	"context"
 	"slices"
+	"strings"
+	"unicode"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/spelling"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/identity"
 )
 
 // The judge compares metros byte for byte, so that a verdict verifies alike in every release. So a node's description has
 // its metro as it was typed, and its listing has the spelling that is usual among the descriptions.
 
-// usualMetros returns the spellings for listings, once the changed descriptions are stored.
-func usualMetros(s *catalog.Snapshot, changed ...api.NodeSpec) spelling.Book {
-	var metros []string
+// joinedMetros begins only once no coordinator of release 0.6.0 is left, which would spell the listings back again and again.
+var joinedMetros = version.Since(version.V3, "one metro for nearby verifiers whose metros share a word")
+
+// metroKm is about the width of a large metro.
+const metroKm = 50
+
+// A metroBook gives each metro the name that its listings have.
+type metroBook struct {
+	spellings spelling.Book
+	// joined leads from a usual spelling to an earlier one in the alphabet that means the same metro.
+	joined map[string]string
+}
+
+// Of returns the name for a metro as it was typed.
+func (b metroBook) Of(typed string) string {
+	name := b.spellings.Of(typed)
+	for b.joined[name] != "" {
+		name = b.joined[name]
+	}
+	return name
+}
+
+// joinNearby makes one metro of those that share a word and have verifiers near each other, as "Denver" and "Denver, CO"
+// do. Names with nothing in common are left to the operator, whose trial on one machine must list several at one place.
+func (b metroBook) joinNearby(verifiers []api.NodeSpec) {
+	withWord := map[string][]*api.NodeSpec{}
+	for i := range verifiers {
+		v := &verifiers[i]
+		for word := range strings.FieldsFuncSeq(v.Metro, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
+			key := spelling.Key(word)
+			for _, other := range withWord[key] {
+				if other.Metro != v.Metro && geo.DistanceKm(geo.Point(v.Position), geo.Point(other.Position)) <= metroKm {
+					b.join(b.Of(v.Metro), b.Of(other.Metro))
+				}
+			}
+			withWord[key] = append(withWord[key], v)
+		}
+	}
+}
+
+func (b metroBook) join(one, other string) {
+	if one != other {
+		b.joined[max(one, other)] = min(one, other)
+	}
+}
+
+// usualMetros returns the names for listings, once the changed descriptions are stored.
+func usualMetros(s *catalog.Snapshot, changed ...api.NodeSpec) metroBook {
+	var specs []api.NodeSpec
 	for _, node := range WithRole(s, identity.Verifier) {
 		spec := node.Spec
 		if i := slices.IndexFunc(changed, func(c api.NodeSpec) bool { return c.Name == spec.Name }); i >= 0 {
 			spec = changed[i]
 		}
-		metros = append(metros, spec.Metro)
+		specs = append(specs, spec)
 	}
 	for _, spec := range changed {
 		if _, known := Nodes.Get(s, spec.Name); !known {
-			metros = append(metros, spec.Metro)
+			specs = append(specs, spec)
 		}
 	}
-	return spelling.Usual(metros)
+	metros := make([]string, len(specs))
+	for i := range specs {
+		metros[i] = specs[i].Metro
+	}
+	book := metroBook{spelling.Usual(metros), map[string]string{}}
+	if joinedMetros.On(s.Version()) {
+		book.joinNearby(specs)
+	}
+	return book
 }
 
 // ListedMetros returns the spelling that most current listings have for each metro. No challenge may name a listing with

@@ -2,13 +2,16 @@ package enrol
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/geo"
 )
 
 func TestAMetroIsListedInOneSpelling(t *testing.T) {
@@ -33,4 +36,32 @@ func TestAMetroIsListedInOneSpelling(t *testing.T) {
 	require.Equal(t, []string{"Denver", "Denver", "Denver", "Omaha", "Denver"}, listed)
 	founder, _ := Nodes.Get(c.Snapshot(), "v0")
 	require.Equal(t, "DENVER", founder.Spec.Metro, "or the cluster would not match its plan")
+}
+
+// listedMetros founds a fleet along a meridian, with each verifier that many km north, and returns its listings' metros.
+func listedMetros(t *testing.T, active version.Cluster, kmNorth map[string]float64) (listed []string) {
+	t.Helper()
+	c := catalog.New(catalogtest.NewAt(active))
+	var nodes []Node
+	for metro, km := range kmNorth {
+		spec := api.NodeSpec{Name: fmt.Sprint("v", len(nodes)), Role: "verifier", Metro: metro, Position: api.Point{Lat: km / geo.KmPerDegree}}
+		nodes = append(nodes, Node{Spec: spec, PublicKey: make([]byte, 32)})
+	}
+	require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
+		putFounders(tx, nodes, &catalog.Settings{Lab: true})
+		return nil
+	}))
+	require.Empty(t, respellings(c.Snapshot()))
+	for _, v := range catalog.Verifiers.All(c.Snapshot(), "") {
+		listing, _ := catalog.Listings.Get(c.Snapshot(), v.Listing)
+		listed = append(listed, listing.Metro)
+	}
+	slices.Sort(listed)
+	return slices.Compact(listed)
+}
+
+func TestNearbyMetrosThatShareAWordAreOne(t *testing.T) {
+	fleet := map[string]float64{"Denver": 0, "Denver, CO": 6, "Greater DENVER": 12, "Pueblo, CO": 170}
+	require.Equal(t, []string{"Denver", "Pueblo, CO"}, listedMetros(t, version.V3, fleet))
+	require.Len(t, listedMetros(t, version.V2, fleet), 4)
 }
