@@ -80,6 +80,7 @@ export interface Verdict {
   near_km?: number;
   device?: { position: Point; accuracy_km: number; km_inside: number };
   reference?: string;
+  zones?: { status: string; name?: string; km_clear?: number; by_device?: boolean };
 }
 
 export interface Removal {

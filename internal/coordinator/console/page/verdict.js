@@ -1,7 +1,7 @@
 /** @import { Explained, Measurement, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
 import { badge, card, count, drawing, duration, el, fill, moment, named, note, table, widthOf } from "./dom.js";
-import { decisionOf, outcomeOf } from "./verdicts.js";
+import { decisionOf, outcomeOf, zonesOf } from "./verdicts.js";
 
 /** @type {Partial<Record<string, string>>} Why a measurement did not count. */
 const discards = {
@@ -58,6 +58,7 @@ export function verdictView(session, challenge) {
         "Seen from": v.addresses?.join(", "),
         Rule: v.redacted ? "" : String(v.rule ?? 1),
         Waived: v.waived?.join(", "),
+        "Exclusion zones": v.zones && el("bdi", {}, zonesOf(v)),
         Decision: decisionOf(v),
         "Near means": v.near_km === undefined ? "" : `within ${v.near_km} km of the region`,
         "Device, as stated": v.device && deviceText(v.device),

@@ -9,8 +9,32 @@ import { explain } from "./session.js";
 /** @type {Record<string, Tone>} */
 export const outcomeTones = { CONFIRMED: "good", INCONCLUSIVE: "unsure", REJECTED: "bad" };
 
+/**
+ * Whether a gate that wants what the ask did takes the subject to be clear of any exclusion zones.
+ * @param {Verdict["zones"]} zones
+ */
+const isClear = (zones) => !zones || zones.status === "proven_clear" || (zones.status === "device_clear" && zones.by_device === true);
+
+/**
+ * What a verdict says of its region's exclusion zones, if that has any.
+ * @param {Verdict} verdict
+ */
+export function zonesOf({ zones }) {
+  if (!zones) return "";
+  const km = `by at least ${zones.km_clear ?? 0} km`;
+  /** @type {Partial<Record<string, string>>} */
+  const texts = {
+    proven_clear: `proven clear, ${km}`,
+    device_clear: `clear ${km} on the device's word, which the ask ${zones.by_device ? "took" : "did not take"}`,
+    inside: `inside ${zones.name ?? "one"}`,
+  };
+  return texts[zones.status] ?? "not shown clear";
+}
+
 /** @param {Verdict} verdict */
-export function outcomeOf({ outcome, rule, waived, redacted }) {
+export function outcomeOf({ outcome, rule, waived, redacted, zones }) {
+  if (outcome === "CONFIRMED" && zones?.status === "inside") return badge("bad", "confirmed, but in a zone");
+  if (outcome === "CONFIRMED" && !isClear(zones)) return badge("unsure", "confirmed, zones unproven");
   // An erasure takes away the list of waivers too.
   if (outcome === "CONFIRMED" && redacted) return badge("unsure", "confirmed, waivers unknown");
   if (outcome === "CONFIRMED" && (waived || !rule)) return badge("unsure", `${words(outcome)}, ${rule ? "with a waiver" : "by rule 1"}`);
