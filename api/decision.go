@@ -10,7 +10,7 @@ type DevicePosition struct {
 	Position Point `json:"position" member:"required"`
 	// AccuracyKm is how far from Position the device may be.
 	AccuracyKm float64 `json:"accuracy_km" member:"required"`
-	// MeasuredAt is when the position was measured. It can only add DoubtDeviceStale, or shorten the verdict's life.
+	// MeasuredAt is when the position was measured. It can add DoubtDeviceStale or shorten the verdict's life, and travel is timed by it.
 	MeasuredAt time.Time `json:"measured_at,omitzero"`
 	// Flags are what the platform knows against the position. Any of them gives DoubtDeviceFlagged.
 	Flags []DeviceFlag `json:"flags,omitempty"`
@@ -38,7 +38,8 @@ type StatedDevice struct {
 	DevicePosition
 	// KmInside is how far Position is inside the border, rounded down to a metre. It is zero or less outside.
 	KmInside float64 `json:"km_inside"`
-	// AgeSeconds is from MeasuredAt to the challenge's issue, rounded up. It is negative if the device's clock is ahead.
+	// AgeSeconds is from MeasuredAt to the challenge's issue, rounded away from zero, or before DatedRule up.
+	// It is negative if the device's clock is ahead.
 	AgeSeconds int64 `json:"age_seconds,omitzero"`
 	// StatedBy is always StatedByTenant, as a reminder that the position was not measured.
 	StatedBy string `json:"stated_by"`

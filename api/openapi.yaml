@@ -2288,7 +2288,8 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by, now 3. It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by. That is now 4 if it has travel or a dated device, and otherwise 3.
+            It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:
@@ -2415,6 +2416,7 @@ components:
         device:
           description: 'Its device''s position and accuracy, unless that was stale or contradicted.'
           $ref: '#/components/schemas/Circle'
+        device_age_seconds: {type: integer, format: int64, description: 'That device''s age_seconds, from rule 4 on.'}
     Travel:
       description: Compares a verdict with its ask's previous one, if that is recent enough to rule any place out.
       type: object
@@ -2422,8 +2424,8 @@ components:
       properties:
         from:
           description: >-
-            That verdict. If it failed, or its own travel was impossible, this is that verdict's from, unless its own place is
-            narrower, or is CONFIRMED against only a device's word. In the feed, a key that is held to regions gets no place.
+            That verdict, if its place is about as narrow as its own from, or is CONFIRMED against only a device's word.
+            Otherwise this is that verdict's from. In the feed, a key that is held to regions gets no place.
           $ref: '#/components/schemas/Origin'
         km: {type: number, description: The least distance between the two.}
         seconds: {type: integer, format: int64, description: The most time that can have passed.}
@@ -2468,7 +2470,7 @@ components:
         accuracy_km: {type: number}
         measured_at: {type: string, format: date-time}
         flags: {type: array, items: {$ref: '#/components/schemas/DeviceFlag'}}
-        age_seconds: {type: integer, format: int64, description: 'From measured_at to the challenge''s issue, rounded up.'}
+        age_seconds: {type: integer, format: int64, description: 'From measured_at to the challenge''s issue, rounded away from zero, or before rule 4 up.'}
         km_inside:
           description: 'How far the position is inside the border, rounded down to a metre. It is zero or less outside.'
           type: number
@@ -3869,7 +3871,8 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by, now 3. It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by. That is now 4 if it has travel or a dated device, and otherwise 3.
+            It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:

@@ -57,12 +57,14 @@ type Origin struct {
 	Within   *Circle `json:"within,omitzero"`
 	// Device is its device's position and accuracy, unless that was stale or contradicted.
 	Device *Circle `json:"device,omitzero"`
+	// DeviceAgeSeconds is that device's AgeSeconds, under DatedRule.
+	DeviceAgeSeconds int64 `json:"device_age_seconds,omitzero"`
 }
 
 // Travel compares a verdict with the one that its ask gave as Previous.
 type Travel struct {
-	// From is that verdict. If it failed, or its own travel was impossible, it is that verdict's From, so that trying
-	// again does not clear a doubt. A place that says more is kept: a narrower one, or a CONFIRMED against a device's word.
+	// From is that verdict if its place says as much as its own From did: it is about as narrow, or is CONFIRMED against a
+	// device's word. Otherwise it is that verdict's From, so that neither trying again nor many small steps clear a doubt.
 	From Origin `json:"from"`
 	// Km is the least distance between the two, and Seconds the most time that can have passed.
 	Km      float64 `json:"km"`

@@ -66,6 +66,10 @@ const (
 // CurrentRule is the Rule of new verdicts, from cluster version 2 on.
 const CurrentRule = 3
 
+// DatedRule is CurrentRule, but times travel by the devices' dates. From cluster version 3 on, it is the Rule of each
+// verdict that has Travel or a dated device. On any other the two agree.
+const DatedRule = 4
+
 // Finding is what a verdict says. It stands both in the answer and, signed, in its token.
 type Finding struct {
 	Challenge string `json:"challenge"`

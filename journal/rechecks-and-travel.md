@@ -25,8 +25,23 @@ The obvious design compares a check with the one before. A cheater clears that b
 probes does the same. So a verdict that fails hands on its own origin, until enough time has passed.
 
 - The previous verdict must be of the same subject, and may be of another key. Two phones on one account are what this is for.
-- Either check may be measured at any time in its challenge's 30 s, which gives about 10 km of slack. A faked device can still walk by such steps, if each one passes.
+- Either check may be measured at any time in its challenge's 30 s, which gives about 10 km of slack.
 - CONFIRMED stays `confirmed`, with the doubt. Timing has proven the new place.
+
+### Checks that pass
+
+A pass used to replace the origin. So a faked device collected the slack at every check: 10 km a time, or twice its stated accuracy. Only the last option was built.
+
+| Option | Against |
+|---|---|
+| Keep the origin unless the new place lies wholly within its reach, as after a failure | A place at the very edge of that reach never replaces it. After a flight, the device can jump back in a second |
+| Carry the slack that was used as a debt | A new field, and no help against a poor accuracy. A debt for that would refuse honest devices |
+| Take the circle around the overlap of the two | Such circles drift, by the square root of the number of checks |
+| Two origins in a challenge | A new format, a second place to hide from keys of other regions, and a third place still forces a choice |
+| **The first option, with every radius and the speed doubled** | A faked device can average 2,400 km/h, and hop about 40 km within that |
+
+That test is transitive, so many checks lead no further than one. An origin that stays has grown to less than three times the new place's radius plus 10 km, so it hides little.
+Any origin is a place where the subject was said to be, so keeping an older one refuses nobody whose positions are true.
 
 ## Life
 

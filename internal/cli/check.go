@@ -81,7 +81,7 @@ func (d *decisionFlags) add(command *cobra.Command) {
 	flags.Float64Var(&d.nearKm, "near-km", 0, "give the verdict a decision, in which near is within this distance of the region")
 	flags.Var(&d.position, "device", "where the subject's device says that it is; it needs --near-km")
 	flags.Float64Var(&d.accuracyKm, "accuracy-km", 0, "how far from there the device may be")
-	flags.TimeVar(&d.measuredAt, "measured-at", time.Time{}, []string{time.RFC3339}, "when the device measured that, as in 2027-01-08T16:00:00Z")
+	timeFlag(flags, &d.measuredAt, "measured-at", "when the device measured that")
 	flags.StringSliceVar(&d.flags, "device-flag", nil, "what its platform knows against it: mocked, emulator, rooted, tampered or remote_control")
 	command.MarkFlagsRequiredTogether("device", "accuracy-km")
 }

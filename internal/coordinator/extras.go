@@ -46,6 +46,11 @@ func (c *Coordinator) extrasOf(a *admitted, form sig.Form) (extras challenge.Ext
 			return extras, err
 		}
 	}
+	if challenge.DatedFeature.On(snapshot.Version()) {
+		extras.Dated = extras.Origin != nil || extras.MeasuredMs != 0
+	} else if extras.Origin != nil {
+		extras.Origin.DeviceAgeSeconds = 0
+	}
 	if !extras.HasExtras() {
 		return extras, nil
 	}

@@ -2,6 +2,7 @@ package web
 
 // This file checks what a decoded value cannot show: whether a member that is zero was given. A field's tag
 // `member:"required"` refuses a body without it, and `member:"filled"` one that gives it as an empty string.
+// A date that may be left out is refused if it is given as the zero time, which would pass for none.
 
 import (
 	"bytes"
@@ -9,7 +10,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"regioncheck/api"
@@ -20,6 +23,9 @@ type member struct {
 	of         reflect.Type
 }
 
+// optionalDate is the rule of each such date.
+const optionalDate = "date"
+
 var knownMembers sync.Map // from a struct's type to its []member
 
 func membersOf(t reflect.Type) []member {
@@ -28,8 +34,13 @@ func membersOf(t reflect.Type) []member {
 	}
 	var members []member
 	for _, field := range reflect.VisibleFields(t) {
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
-			members = append(members, member{name, field.Tag.Get("member"), field.Type})
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		rule := field.Tag.Get("member")
+		if field.Type == reflect.TypeFor[time.Time]() && options == "omitzero" {
+			rule = optionalDate
+		}
+		if name != "" {
+			members = append(members, member{name, rule, field.Type})
 		}
 	}
 	knownMembers.Store(t, members)
@@ -90,12 +101,24 @@ func checkObject(decoder *jsontext.Decoder, members []member) error {
 }
 
 func (m member) check(decoder *jsontext.Decoder) error {
+	if m.rule == optionalDate {
+		return checkDate(decoder)
+	}
 	if m.rule != "filled" {
 		return checkMembers(decoder, m.of)
 	}
 	value, err := decoder.ReadValue()
 	if bytes.Equal(value, []byte(`""`)) {
 		return api.Refuse(api.CodeBadRequest, "%s is empty: give a value, or leave it out", place(decoder.StackPointer()))
+	}
+	return err
+}
+
+func checkDate(decoder *jsontext.Decoder) error {
+	value, err := decoder.ReadValue()
+	var date time.Time
+	if json.Unmarshal(value, &date) == nil && date.IsZero() {
+		return api.Refuse(api.CodeBadRequest, "%s is in the year 1, as a date that was never set is: give a date, or leave it out", place(decoder.StackPointer()))
 	}
 	return err
 }

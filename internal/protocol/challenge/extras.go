@@ -13,6 +13,9 @@ import (
 // ExtrasFeature guards every request that would lead to Extras, which release 0.5.1 cannot read.
 var ExtrasFeature = version.Since(version.V2, "exclusion zones, rules for re-checks, triggers, previous verdicts, p256 keys, and a device's date and flags")
 
+// DatedFeature guards Extras.Dated, which release 0.6.0 cannot read.
+var DatedFeature = version.Since(version.V3, "rule 4, by which travel goes by devices' dates")
+
 // Extras are the terms that came with cluster version 2. None of them changes an outcome. They are stored as one block
 // with its length, which is left out if they are all zero.
 type Extras struct {
@@ -26,6 +29,8 @@ type Extras struct {
 	DeviceFlags uint64
 	// Origin comes from the ask's previous verdict.
 	Origin *api.Origin
+	// Dated says that the verdict is judged by api.DatedRule. Without it, the origin's DeviceAgeSeconds must be zero.
+	Dated bool
 	// KeyForm says how to read the subject's key.
 	KeyForm sig.Form
 }
@@ -46,6 +51,7 @@ const (
 	hasDeviceNotes
 	hasOrigin
 	hasKeyForm
+	isDated
 	endOfExtras
 )
 
@@ -58,7 +64,7 @@ func (e *Extras) HasZones() bool { return e.ZonesHash != [32]byte{} }
 func (e *Extras) encodeExtras() []byte {
 	has := codec.Flag(e.Recheck != api.Recheck{}, hasRecheck) | codec.Flag(e.HasZones(), hasZones) | codec.Flag(e.ZonesByDevice, zonesByDevice) |
 		codec.Flag(e.MeasuredMs != 0 || e.DeviceFlags != 0, hasDeviceNotes) | codec.Flag(e.Origin != nil, hasOrigin) |
-		codec.Flag(e.KeyForm != sig.Ed25519, hasKeyForm)
+		codec.Flag(e.KeyForm != sig.Ed25519, hasKeyForm) | codec.Flag(e.Dated, isDated)
 	b := append(make([]byte, 0, 160), has, byte(slices.Index(Triggers, e.Trigger)))
 	if has&hasRecheck != 0 {
 		b = binary.AppendUvarint(codec.AppendDecimal(b, e.Recheck.SpeedKmh), uint64(e.Recheck.MaxSeconds))
@@ -72,6 +78,9 @@ func (e *Extras) encodeExtras() []byte {
 	if from := e.Origin; from != nil {
 		b = binary.AppendUvarint(codec.AppendBytes(b, from.Challenge), uint64(from.IssuedAt))
 		b = appendCircle(appendCircle(b, from.Within), from.Device)
+		if e.Dated {
+			b = append(b, byte(from.DeviceAgeSeconds+api.MaxDeviceAgeSeconds))
+		}
 	}
 	if has&hasKeyForm != 0 {
 		b = append(b, byte(e.KeyForm))
@@ -84,6 +93,7 @@ func (e *Extras) decodeExtras(block []byte) error {
 	has := r.Below(endOfExtras)
 	e.Trigger = Triggers[r.Below(len(Triggers))]
 	e.ZonesByDevice = has&zonesByDevice != 0
+	e.Dated = has&isDated != 0
 	if has&hasRecheck != 0 {
 		e.Recheck = api.Recheck{SpeedKmh: r.Decimal(), MaxSeconds: int(r.Uvarint())}
 		r.Require(e.Recheck.Check() == nil)
@@ -98,6 +108,9 @@ func (e *Extras) decodeExtras(block []byte) error {
 	}
 	if has&hasOrigin != 0 {
 		e.Origin = &api.Origin{Challenge: string(r.Bytes()), IssuedAt: int64(r.Uvarint()), Within: readCircle(&r), Device: readCircle(&r)}
+		if e.Dated {
+			e.Origin.DeviceAgeSeconds = int64(r.Below(2*api.MaxDeviceAgeSeconds+1) - api.MaxDeviceAgeSeconds)
+		}
 	}
 	if has&hasKeyForm != 0 {
 		e.KeyForm = sig.Form(r.Below(256))

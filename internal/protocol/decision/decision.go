@@ -134,9 +134,17 @@ func DoubtOf(f *api.Finding, d *api.StatedDevice) api.Doubt {
 		return api.DoubtDeviceOutside
 	case d.KmInside < d.AccuracyKm:
 		return api.DoubtDeviceVague
-	case f.Outcome == api.Rejected, f.Within == nil,
-		geo.DistanceKm(geo.Point(d.Position), geo.Point(f.Within.Centre)) > f.Within.RadiusKm+d.AccuracyKm:
+	case isContradicted(f, d):
 		return api.DoubtDeviceContradicted
 	}
 	return ""
+}
+
+func isContradicted(f *api.Finding, d *api.StatedDevice) bool {
+	return f.Outcome == api.Rejected && d.KmInside > 0 || !bearsOut(f.Within, circleOf(d))
+}
+
+// bearsOut reports whether timing has a place for the key, and the device's circle meets it.
+func bearsOut(within, device *api.Circle) bool {
+	return within != nil && kmApart(device, within) <= within.RadiusKm+device.RadiusKm
 }

@@ -13,33 +13,72 @@ const secondsPerHour = 3600
 // OriginOf returns what a challenge that is issued at that time, in Unix seconds, keeps of the previous verdict. It is nil
 // if no place is ruled out.
 //
-// A verdict that failed hands on its own origin, unless its place says more. Otherwise a cheater could clear the doubt by
-// checking twice, or by a check in between with blocked probes and a vague device.
+// A verdict hands on its own origin, unless its place says as much. Otherwise a cheater could clear the doubt by checking
+// twice, or collect at each check the slack that TravelOf allows for time and for a poor accuracy.
 func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 	from := api.Origin{Challenge: previous.Challenge, IssuedAt: previous.IssuedAt, Within: previous.Within}
-	if !isStale(previous.Device) && previous.Doubt != api.DoubtDeviceContradicted {
-		from.Device = circleOf(previous.Device)
+	// This goes by the facts, since a verdict names only the first of its doubts.
+	if d := previous.Device; d != nil && !isStale(d) && !isContradicted(&previous.Finding, d) {
+		from.Device = circleOf(d)
+		from.DeviceAgeSeconds = d.AgeSeconds
 	}
-	if earlier := previous.Travel; earlier != nil && (earlier.Impossible || previous.Decision == api.DecisionNeither) {
-		if !narrows(&from, &earlier.From) && !overrules(previous, &earlier.From) {
-			from = earlier.From
+	if earlier := previous.Travel; earlier != nil {
+		scale := scaleAfterPass
+		if earlier.Impossible || previous.Decision == api.DecisionNeither {
+			scale = 1
+		}
+		if !narrows(&from, &earlier.From, scale) && !overrules(previous, &earlier.From) {
+			from = withoutFalseDevice(earlier.From)
 		}
 	}
-	if from.Within == nil && from.Device == nil || reachKm(secondsBetween(&from, issuedAt)) >= geo.HalfTurnKm {
+	if from.Within == nil && from.Device == nil || reachKm(secondsBetween(place{issuedAt: from.IssuedAt}, place{issuedAt: issuedAt})) >= geo.HalfTurnKm {
 		return nil
 	}
 	return &from
 }
 
-// narrows reports whether the later origin rules out every place that the earlier one does, from then on. It allows no
-// slack in the time, which a cheater could collect at each check.
-func narrows(later, earlier *api.Origin) bool {
-	grownKm := reachKm(later.IssuedAt - earlier.IssuedAt)
-	holds := func(was, is *api.Circle) bool {
-		return was == nil || is != nil && geo.DistanceKm(geo.Point(was.Centre), geo.Point(is.Centre))+is.RadiusKm <= was.RadiusKm+grownKm
+// withoutFalseDevice drops a device that its own check's timing does not bear out, which release 0.6.0 may have kept.
+func withoutFalseDevice(from api.Origin) api.Origin {
+	if from.Device != nil && !bearsOut(from.Within, from.Device) {
+		return api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt, Within: from.Within}
 	}
-	implied := func(was *api.Circle) bool { return holds(was, later.Within) || holds(was, later.Device) }
-	return implied(earlier.Within) && implied(earlier.Device)
+	return from
+}
+
+// A place is where timing or a device put the subject, in the check that was issued at that time. Its circle may be nil.
+type place struct {
+	*api.Circle
+	issuedAt int64
+	// ageSeconds is a dated device's. Its clock may be wrong, so it may have been there at any time from its date to the issue.
+	ageSeconds int64
+}
+
+func (p place) earliest() int64 { return p.issuedAt - max(p.ageSeconds, 0) }
+func (p place) latest() int64   { return p.issuedAt - min(p.ageSeconds, 0) }
+
+func placesOf(o *api.Origin) [2]place {
+	return [2]place{{o.Within, o.IssuedAt, 0}, {o.Device, o.IssuedAt, o.DeviceAgeSeconds}}
+}
+
+// scaleAfterPass lets a place that passed become the origin sooner, since an old origin hides it. However often a device
+// is checked, its origin moves at no more than this many times api.TravelKmh. An origin that stays has grown to
+// less than three times the newer place's radius, plus the slack in time, which is about 10 km.
+const scaleAfterPass = 2.0
+
+// narrows reports whether the later origin rules out every place that the earlier one does, from then on, if radii and the
+// speed are scaled up. It allows no slack in the time, so it is transitive: many steps lead no further than one.
+func narrows(later, earlier *api.Origin, scale float64) bool {
+	holds := func(was, is place) bool {
+		grownKm := reachKm(is.earliest() - was.earliest())
+		return is.Circle != nil && kmApart(was.Circle, is.Circle) <= scale*(was.RadiusKm+grownKm-is.RadiusKm)
+	}
+	now := placesOf(later)
+	for _, was := range placesOf(earlier) {
+		if was.Circle != nil && !holds(was, now[0]) && !holds(was, now[1]) {
+			return false
+		}
+	}
+	return true
 }
 
 // overrules reports whether a verdict is CONFIRMED, and so outranks an earlier device's word. Earlier timing must allow it.
@@ -48,17 +87,22 @@ func overrules(later *api.Claims, earlier *api.Origin) bool {
 	return later.Outcome == api.Confirmed && !TravelOf(timed, &api.Finding{Within: later.Within}, later.IssuedAt).Impossible
 }
 
-// TravelOf compares each place that an origin has with each that a finding has. It returns nil if there is no origin.
+// TravelOf compares each place that an origin has with each that a finding has, and gives the pair that takes the greatest
+// speed. It returns nil if there is no origin.
 func TravelOf(from *api.Origin, to *api.Finding, issuedAt int64) *api.Travel {
 	if from == nil {
 		return nil
 	}
-	travel := &api.Travel{From: *from, Seconds: secondsBetween(from, issuedAt)}
-	for _, was := range [...]*api.Circle{from.Within, from.Device} {
-		for _, is := range [...]*api.Circle{to.Within, circleOf(to.Device)} {
-			if was != nil && is != nil {
-				gap := geo.DistanceKm(geo.Point(was.Centre), geo.Point(is.Centre)) - was.RadiusKm - is.RadiusKm
-				travel.Km = max(travel.Km, math.Floor(gap))
+	before, now := placesOf(from), [2]place{{to.Within, issuedAt, 0}, devicePlace(to, issuedAt)}
+	travel := &api.Travel{From: *from, Seconds: secondsBetween(before[0], now[0])}
+	for _, was := range before {
+		for _, is := range now {
+			if was.Circle == nil || is.Circle == nil {
+				continue
+			}
+			km, seconds := math.Floor(kmApart(was.Circle, is.Circle)-was.RadiusKm-is.RadiusKm), secondsBetween(was, is)
+			if km*float64(travel.Seconds) > travel.Km*float64(seconds) {
+				travel.Km, travel.Seconds = km, seconds
 			}
 		}
 	}
@@ -66,9 +110,23 @@ func TravelOf(from *api.Origin, to *api.Finding, issuedAt int64) *api.Travel {
 	return travel
 }
 
+func devicePlace(f *api.Finding, issuedAt int64) place {
+	switch {
+	case f.Rule < api.DatedRule, f.Device == nil:
+		return place{circleOf(f.Device), issuedAt, 0}
+	case isStale(f.Device):
+		return place{}
+	}
+	return place{circleOf(f.Device), issuedAt, f.Device.AgeSeconds}
+}
+
 // secondsBetween allows for the later of two checks being measured at the very end of its challenge's life.
-func secondsBetween(from *api.Origin, issuedAt int64) int64 {
-	return max(issuedAt-from.IssuedAt, from.IssuedAt-issuedAt) + 1 + int64(api.ChallengeLife/time.Second)
+func secondsBetween(a, b place) int64 {
+	return max(b.latest()-a.earliest(), a.latest()-b.earliest()) + 1 + int64(api.ChallengeLife/time.Second)
+}
+
+func kmApart(a, b *api.Circle) float64 {
+	return geo.DistanceKm(geo.Point(a.Centre), geo.Point(b.Centre))
 }
 
 func reachKm(seconds int64) float64 { return float64(seconds*api.TravelKmh) / secondsPerHour }

@@ -1,6 +1,7 @@
 package decision_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -71,4 +72,83 @@ func TestRefusedChecksCannotWalkTheOriginAway(t *testing.T) {
 	}
 	doubts := doubtsOf(append(steps, says(1, p, 5))...)
 	assert.Equal(t, api.DoubtImpossibleTravel, doubts[len(doubts)-1])
+}
+
+// north is a check that passes, of a device that says it is km north of Denver.
+func north(at int64, km, accuracyKm float64) step {
+	s := says(at, api.Point{Lat: denver.Lat + km/111, Lon: denver.Lon}, 500)
+	s.Device.AccuracyKm = accuracyKm
+	return s
+}
+
+func TestChecksThatPassCannotWalkTheOriginAway(t *testing.T) {
+	for name, steps := range map[string][]step{
+		"by small steps":     {north(0, 0, 0.02), north(1, 9, 0.02), north(2, 18, 0.02)},
+		"by a poor accuracy": {north(0, 0, 0.02), north(1, 100, 100), north(2, 200, 0.02)},
+		"across a vague one": {north(0, 0, 100), north(1, 105, 0.02), north(2, -105, 0.02)},
+		"after a flight":     {north(0, 0, 0.02), north(1800, 605, 0.02), north(1805, 0, 0.02)},
+	} {
+		assert.Equal(t, []api.Doubt{"", "", api.DoubtImpossibleTravel}, doubtsOf(steps...), name)
+	}
+}
+
+func TestAFakedDeviceGainsNothingByCheckingOften(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 50 {
+		steps, km := []step{north(0, 0, 0)}, 0.0
+		for at := int64(0); at < 120; at += random.Int64N(4) {
+			further, accuracyKm := km+30*random.Float64(), float64(random.IntN(2))*30*random.Float64()
+			tried := append(steps, north(at, further, accuracyKm)) //nolint:gocritic // A step that is refused is dropped.
+			if doubtsOf(tried...)[len(steps)] == "" {
+				steps, km = tried, further
+				assert.LessOrEqual(t, km-accuracyKm, float64(2*at*api.TravelKmh)/3600+12)
+			}
+		}
+	}
+}
+
+func TestAnHonestTravellerIsNeverDoubted(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var steps []step
+	for at := int64(0); at < 3600; at += random.Int64N(20) {
+		accuracyKm := 20 * random.Float64() * float64(random.IntN(2))
+		measuredAt := float64(at) + 30*random.Float64()
+		steps = append(steps, north(at, measuredAt*1150/3600+accuracyKm*(1.98*random.Float64()-0.99), accuracyKm))
+	}
+	assert.NotContains(t, doubtsOf(steps...), api.DoubtImpossibleTravel)
+}
+
+func TestAPositionThatTimingDoesNotBearOutIsNoOrigin(t *testing.T) {
+	nowhere := api.Point{}
+	confirmed, unmeasured := proves(0, newark), says(0, nowhere, -8000)
+	confirmed.Device, unmeasured.Within = unmeasured.Device, nil
+	for name, wrong := range map[string]step{"outside": says(0, nowhere, -8000), "confirmed": confirmed, "unmeasured": unmeasured} {
+		assert.Empty(t, doubtsOf(wrong, says(5, newark, 5))[1], name)
+	}
+
+	lockedOut := says(5, newark, 5)
+	lockedOut.Travel = &api.Travel{From: api.Origin{Within: lockedOut.Within, Device: &api.Circle{Centre: nowhere}}, Impossible: true}
+	assert.Equal(t, []api.Doubt{api.DoubtImpossibleTravel, ""}, doubtsOf(lockedOut, says(10, newark, 5)), "an earlier release kept it")
+}
+
+// dated is north, of a device whose position has that age.
+func dated(at int64, km float64, ageSeconds int64) step {
+	s := north(at, km, 0.02)
+	s.Rule, s.Device.AgeSeconds = api.DatedRule, ageSeconds
+	return s
+}
+
+func TestFalseDatesGiveTheirSlackOnlyOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 20 {
+		steps, km := []step{dated(0, 0, api.MaxDeviceAgeSeconds)}, 0.0
+		for at := range int64(100) {
+			further := km + 60*random.Float64()
+			tried := append(steps, dated(at, further, api.MaxDeviceAgeSeconds*(random.Int64N(3)-1))) //nolint:gocritic // A step that is refused is dropped.
+			if doubtsOf(tried...)[len(steps)] == "" {
+				steps, km = tried, further
+				assert.LessOrEqual(t, km, float64((2*at+4*api.MaxDeviceAgeSeconds)*api.TravelKmh)/3600+12)
+			}
+		}
+	}
 }

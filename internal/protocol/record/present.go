@@ -97,7 +97,11 @@ func (rec *Record) device() *api.StatedDevice {
 	d := &api.StatedDevice{DevicePosition: *terms.Device, KmInside: rec.Judgement.DeviceKmInside, StatedBy: api.StatedByTenant}
 	if terms.MeasuredMs != 0 {
 		d.MeasuredAt = time.UnixMilli(terms.MeasuredMs).UTC()
-		d.AgeSeconds = int64(math.Ceil(float64(terms.IssuedMs-terms.MeasuredMs) / 1000))
+		age := float64(terms.IssuedMs-terms.MeasuredMs) / 1000
+		if terms.Dated && age < 0 {
+			age = math.Floor(age)
+		}
+		d.AgeSeconds = int64(math.Ceil(age))
 	}
 	for i, flag := range challenge.DeviceFlags {
 		if terms.DeviceFlags&(1<<i) != 0 {

@@ -82,6 +82,9 @@ func (rec *Record) rule() int {
 	case challenge.FirstFormat:
 		return 1
 	case CurrentFormat:
+		if rec.Challenge.Dated {
+			return api.DatedRule
+		}
 		return api.CurrentRule
 	}
 	return 2
