@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"os"
@@ -93,13 +94,20 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 		previous = verdict.Token
 		return verdict.Challenge
 	}
-	move("US-CO-2", 38.123456)
+	// Only a position that timing bears out is held against later ones.
+	beginInDenver := func(region string) {
+		line := "check " + region + " --subject di --near-km 500 --device 39.741234,-104.99 --accuracy-km 1 --json"
+		out, _ := lab.Command(lab.EnvAt(labtest.Denver), strings.Fields(line)...).Output() // Any outcome will do.
+		var first api.Verdict
+		require.NoError(t, json.Unmarshal(out, &first))
+		previous = first.Token
+	}
+	beginInDenver("US-CO-2")
 	assert.Equal(t, api.CodeForbidden, refusal(regulator.FeedVerdict(ctx, move("US-CO", 40))), "its token has a place from another region's verdict")
 	arrival := run(secret, 0, "audit feed --cursor at")
 	assert.Contains(t, arrival, `"impossible":true`)
-	assert.NotContains(t, arrival, `"lat":38.123456`)
-	previous = ""
-	move("US-CO", 39)
+	assert.NotContains(t, arrival, `"lat":39.741234`)
+	beginInDenver("US-CO")
 	assert.Empty(t, refusal(regulator.FeedVerdict(ctx, move("US-CO", 40))))
 
 	assert.Eventually(t, func() bool { return refusal(brief.Feed(ctx, api.FeedQuery{})) == api.CodeUnauthorized }, time.Minute, 100*time.Millisecond)

@@ -20,8 +20,8 @@ import (
 // joinedMetros begins only once no coordinator of release 0.6.0 is left, which would spell the listings back again and again.
 var joinedMetros = version.Since(version.V3, "one metro for nearby verifiers whose metros share a word")
 
-// metroKm is about the width of a large metro.
-const metroKm = 50
+// metroKm is the most that a metro is across, as the planner draws them.
+const metroKm = 80
 
 // A metroBook gives each metro the name that its listings have.
 type metroBook struct {
@@ -39,22 +39,32 @@ func (b metroBook) Of(typed string) string {
 	return name
 }
 
-// joinNearby makes one metro of those that share a word and have verifiers near each other, as "Denver" and "Denver, CO"
-// do. Names with nothing in common are left to the operator, whose trial on one machine must list several at one place.
+// joinNearby makes one metro of two that share a word and fit in one, as "Denver" and "Denver, CO" do. Names with nothing
+// in common are left to the operator, whose trial on one machine must list several at one place.
 func (b metroBook) joinNearby(verifiers []api.NodeSpec) {
-	withWord := map[string][]*api.NodeSpec{}
-	for i := range verifiers {
-		v := &verifiers[i]
-		for word := range strings.FieldsFuncSeq(v.Metro, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
+	positions := map[string][]geo.Point{}
+	for _, v := range verifiers {
+		name := b.spellings.Of(v.Metro)
+		positions[name] = append(positions[name], geo.Point(v.Position))
+	}
+	withWord := map[string][]string{}
+	for name := range positions {
+		for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
 			key := spelling.Key(word)
 			for _, other := range withWord[key] {
-				if other.Metro != v.Metro && geo.DistanceKm(geo.Point(v.Position), geo.Point(other.Position)) <= metroKm {
-					b.join(b.Of(v.Metro), b.Of(other.Metro))
+				if fitInOneMetro(positions[name], positions[other]) {
+					b.join(b.Of(name), b.Of(other))
 				}
 			}
-			withWord[key] = append(withWord[key], v)
+			withWord[key] = append(withWord[key], name)
 		}
 	}
+}
+
+func fitInOneMetro(some, others []geo.Point) bool {
+	return !slices.ContainsFunc(some, func(p geo.Point) bool {
+		return slices.ContainsFunc(others, func(q geo.Point) bool { return geo.DistanceKm(p, q) > metroKm })
+	})
 }
 
 func (b metroBook) join(one, other string) {
