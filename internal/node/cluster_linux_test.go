@@ -157,6 +157,9 @@ func (c *cluster) runWith(name string, config node.Config) {
 func (c *cluster) stop(name string) {
 	c.stops[name]()
 	delete(c.stops, name)
+	if simtest.Current() == nil {
+		c.awaitForks()
+	}
 }
 
 // join trades a token for the named node's credentials, in place of any that it had, and runs it.
