@@ -3,7 +3,7 @@
 Each file is one decision: the problem, the options with their numbers, the choice and the wrong guesses. It describes the code of its
 day, in the words of its day. [The docs](../README.md#documentation) describe the product as it is.
 
-[bugs/](bugs) has one file for each bug that was fixed in 0.5.0 or 0.5.1, or was open then or is now. The testers who found them were models.
+[bugs/](bugs) has one file for each bug that is open, or was fixed in 0.5.0, 0.5.1 or 0.7.0, and for some of 0.6.0. The testers who found them were models.
 
 ## Geometry and the rule
 
@@ -187,6 +187,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A second reading of cells and the on-call tools](review-cells-and-on-call.md)
 - [A review of resting verifiers, credits and the streaming checker](review-rest-and-credits.md)
 - [A review of restarts, slices, and late changes to checks](review-restarts-and-checks.md)
+- [The last outside check of the ledger, roll calls and mixed releases](outside-check-ledger.md)
 - [A second reading of large fleets and the feed of changes](review-million-servers.md)
 - [Restarting 400 verifiers](rolling-verifiers.md)
 - [A feed of servers' changes](server-changes.md)
@@ -194,6 +195,24 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Backing up all the time](continuous-backup.md)
 - [A manual in the field's words](plain-manual.md)
 - [Second reading: continuous backups, and long histories](review-backups-and-history.md)
+- [A key that only backs up](backup-key.md)
+- [An outside check of backups, the index, extracts and cells](outside-check-data.md)
+- [A longer lease on a full link, which was not kept](longer-lease.md)
+- [A restart with a million servers](million-restart.md)
+- [`hot-five` while a verifier is paused](paused-hot-verifier.md)
+- [Three small changes to a coordinator, and the marks that stay missed](coordinator-trims.md)
+- [The herd](herd.md)
+- [A second reading of the ledger's last changes before 0.6.0](review-release-ledger.md)
 - [Speed beside 0.5.1](performance-0.6.0.md)
 - Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md),
   [late lists](review-late-lists.md), [the roll call](review-roll-call.md), [promises and copies](review-promises-and-copies.md), [the sportsbook](review-sportsbook.md)
+
+## Around the release of 0.6.0
+
+- [The last checks of 0.6.0](release-0.6.0.md)
+- [A second reading of the checks and late changes before 0.6.0](review-release-checks.md)
+
+## 0.7.0
+
+- [What was kept of the work that did not land](refused-work.md)
+- [Tests that had been weakened](weakened-tests.md)

@@ -71,13 +71,13 @@ Another engineer (a model) profiled 100,000 servers on the tests' ledger, and le
 Of a statement for ten servers, 98% went on going through all servers for the ten stamps. The census now has a hash of each stamp, which says where to look first, for 4 bytes a server.
 That took a statement from 52 ms of CPU to 2.3 ms, in one run of 90 statements each. It was not run with a million. One that needs a former version, or a server newer than the census, still goes through all.
 
-A restart with no verdicts to read had no single large cause, and was not changed.
+A restart with no verdicts to read seemed to have no single large cause. [On a real replica it had](million-restart.md).
 
 ## Left
 
 - Listing a million servers on a busy machine takes over a minute. The run needs repeating, with 20 minutes, to count false flags.
 - While a list is being saved, its tenant's verdicts are not followed, so lists in a row hold up its feed.
-- A restart reads the catalog twice in turn, in the coordinator and then in its worker, and then up to 400,000 verdicts.
+- A restart reads the catalog twice, in the coordinator and in its worker, and then up to 400,000 verdicts.
 - Past days stay in the catalog, on every replica. None goes to the archive.
 - A report covers at most 100,000 servers. A statement that needs a former version of a server reads all that ended since its period began.
 - Agents with data ask for their slot every 10 s, so a million of those would not fit.

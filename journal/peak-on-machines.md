@@ -1,5 +1,7 @@
 # The peak on separate machines
 
+> The runs of 88fe700c and da90c879 are of work that did not land. See [what was kept](refused-work.md).
+
 ## The question
 
 On one machine with 32 cores, `three-sites` fills the cores at about 4,000 checks a second. So nothing of this release has run at 18,000.
@@ -63,3 +65,59 @@ Again one run each, with 3363513c. No machine was over about 70% busy, but hosts
   Those trips are 2 to 3 ms longer than 0.5.1's, perhaps because the roll calls' datagrams load the tunnels.
 - Twelve coordinators use more CPU a check than six, so much of it is still paid for each coordinator and verifier.
 - With a thousand verifiers nearly all misses were late verdicts, and asking took 3.2 s at p99. The starved load machine may be the cause. That was not examined.
+
+## The fourth and fifth questions
+
+What is the first limit that `herd` meets? It is twenty times what one machine can play. 27 machines were full at 18,000 a second, and part of their work is fixed, so the guess at the smallest cluster is 101:
+16 for the load, 24 coordinators, 5 replicas and 56 for verifiers, with 8 cores each.
+
+Does anything grow or fall behind in an hour at 18,000 a second? That asks about drift and not about the least wait, so 37 machines and five small ones for an S3 server should do. Three minutes of it are played first.
+
+[herd.md](herd.md) has the first answer. For the second, da90c879 played `whole-game --coordinators 9` once, with `--window 512MiB` so that the log would fit disks of 8 GiB.
+
+- It served the hour under one leader: 64.8 million checks, with a p99 of 256 ms. 39,635 were missed, about 610 in a million. The streaming checker found no broken rule.
+- Five of the sixty minutes had 72% of the misses. Their cause is not known. Hosts took up to 34% of the leader's machine over five minutes, and 54% of another's.
+- The second five minutes missed 521 checks, and the last five 1,026.
+- The bucket gained 57 to 63 packs in each full ten minutes, 357 in all, which is about the rate at which the log grew.
+- **The lab then lost its report,** and with it each span's p99 and memory, the backup's age, the erasures and the final check of the log. After the load it submits a thousandth of the challenges again.
+  Those verdicts were archived by then and came at 290 a second, and the first host gave up after three minutes. The rehearsal was too short to show that. The lab now allows a quarter of the run's length more; that has not been tried on an hour.
+
+In the rehearsal of 150 s, the backup was at most 2 s old, and a pack waited at most 1 s for the archive. The p99 was 243 ms while packing and 232 without. The feed's reader got about 15,200 verdicts a second, and fell behind.
+It shared its machine with the checker, and its coordinators' workers with the lab's reading of the log.
+
+## The sixth question
+
+How does the release compare with 0.5.1 at the peak, in three runs each, and does the herd still collapse? Two sets of 49 machines play `three-sites` and `gameday` side by side, and then the herd together.
+
+88fe700c and 0.5.1 ran in turn for 35 s each, of which 20 were at the peak. Every answer was checked, and no cheater passed. `gameday` used 41 of its machines, with six coordinators and three replicas.
+
+| At 18,000 a second | `three-sites`, 0.5.1 | 88fe700c | `gameday`, 0.5.1 | 88fe700c |
+|---|---|---|---|---|
+| p50, ms | 91, 86, 87 | 72, 66, 74 | 66, 69, 72 | 52, 57, 56 |
+| p99, ms | 305, 250, 182 | 210, 135, 138 | 121, 124, 141 | 111, 109, 144 |
+| Missed in a million | 399, 54, 23 | 61, 9, 14 | 16, 12, 21 | 12, 18, 7 |
+| Confirmed, % of the provable | 92.7, 92.8, 95.2 | 95.3, 97.1, 97.7 | 97.7, 97.7, 96.8 | 97.9, 97.9, 97.4 |
+| Submitting at p50, ms | 58, 55, 51 | 40, 37, 39 | 32, 39, 35 | 19, 25, 21 |
+| Coordinators' CPU, µs | 849, 847, 826 | 864, 847, 848 | 696, 715, 733 | 684, 736, 703 |
+| Replicas' | 213, 206, 193 | 237, 227, 232 | 150, 136, 141 | 168, 168, 157 |
+| Verifiers' | 1,928, 1,933, 1,955 | 1,796, 1,768, 1,750 | 1,935, 1,930, 1,954 | 1,746, 1,728, 1,733 |
+
+**The marks for the p99, for submitting (0.59 times, against 0.35) and for CPU (0.98 times, against 0.6) are missed.** Replicas pay about a seventh more, and verifiers a tenth less.
+Both releases improved from the first pair to the last, so the hosts probably grew quieter, which favours the release that ran second.
+
+With 1,000 verifiers, one run gave 71 and 150 ms, and missed 34 in a million. So the earlier 63,549 did not return. Against the run before it, the p99 is 9% longer, and coordinators and verifiers both use 27% more CPU, where the mark is 10%.
+
+One run of `three-sites` for 70 s had four faults at the peak, on the other set of machines. It missed 22 in a million, and confirmed 97.2% of the provable. Its p99 was 352 ms, and already 235 before the first fault.
+
+| At second | Fault | Longest pause, ms | Missed | Confirmed, % of the provable |
+|---|---|---|---|---|
+| 22 | The leader's zone is cut off for 10 s | 290 | 1 | 96.8 |
+| 45 | The leader is killed for 4 s | 158 | 5 | 97.1 |
+| 54 | A coordinator is killed for 2 s | 10 | 1 | 97.1 |
+| 60 | The busiest verifier is paused for 2 s | 8 | 5 | 97.4 |
+
+## The seventh question
+
+Is any of a million honest servers flagged, and how soon do their states return? That takes all of a quiet machine's 32 cores for 23 minutes, and ours is running the release's checks. It needs one machine.
+
+It went unanswered, because [the run filled its disk](release-0.6.0.md#a-million-servers).

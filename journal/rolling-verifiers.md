@@ -1,5 +1,7 @@
 # Restarting 400 verifiers
 
+> The last runs, and the change to their benchmark, are of work that did not land. See [what was kept](refused-work.md).
+
 One at a time takes 3.6 hours, since each waits 30 s for its challenges to end. The manual's shortcut, one from each metro, was refused: it takes the only verifier of some metros. The mark is 15 minutes.
 
 | Option | Result |
@@ -28,6 +30,18 @@ A wave has at most a fifth of the fleet, and of the verifiers that any region us
 | 32 cores, shared with eight builds | **399 restarted in 539 s.** 879 of 26,659 checks had no verdict within a second. 126 of those were refusals, nearly all within 11 s, for a ledger that was not saving. The cause of the rest was not recorded. 96% of the provable were confirmed. |
 
 So the time is met. That no check is missed is not shown: it needs a quiet machine.
+
+## Does the roll itself cost checks?
+
+Another engineer (a model) gave the benchmark a control: a minute of the same checks before the roll. One run had 28 verifiers and three states, on four shared cores, and restarted 25 in nine waves.
+
+| | Checks | Missed | Provable that were confirmed |
+|---|---|---|---|
+| Before the roll | 3,000 | 0 | 98.8% |
+| During it | 14,549 | 0 | 96.7% |
+
+So at that size it costs none, and nothing was changed. That run has no wave of 80, nor the weighing of one beside the checks.
+The slowed map may also take a check with far verifiers over a second by itself. The benchmark now counts those apart too, and prints where each other miss spent its time.
 
 ## Wrong guesses
 

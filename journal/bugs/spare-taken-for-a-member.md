@@ -1,0 +1,9 @@
+# An idle spare was taken for a stuck member
+
+**Found by** two independent testers (models). Up to 4 of 80 runs of `replica status`, and 3 of 15 dry runs of a force, listed a spare as waiting.
+
+**Cause.** A new client took the members from whoever answered first, and a spare can only guess at them.
+
+**Fix.** The client waits, within its patience, for a replica that knows them.
+
+**Test.** `TestStatusDoesNotTakeTheMembersFromASpareThatAnswersFirst`.

@@ -1,0 +1,73 @@
+# A restart with a million servers
+
+> These changes did not land, so the product does not have them. See [what was kept](refused-work.md).
+
+Profiled and changed by one engineer, a model. In [the first run of a million](million-servers.md), states took 82 s to return at a killed coordinator. The mark is 10 s.
+
+## Where the time went
+
+One replica and one coordinator had a million servers, enrolled from ten shuffled lists. They had no agents, and so no verdicts. Each figure is one restart on four shared cores, which took 23.5 s.
+
+| Stage, in turn | Time | CPU |
+|---|---|---|
+| The coordinator copies the catalog | 7.9 s | 18 s at the replica, and 6 s here |
+| Its worker starts, and copies it again | 8.5 s | The same |
+| The worker loads the progress, and takes a census | 7.1 s | 16 s |
+
+With agents, up to 400,000 verdicts were then folded on one core.
+
+## What was changed
+
+| Change | What it gains by itself |
+|---|---|
+| A scan reads its values in the order of their revisions, in which they lie | A copy costs the replica 14 s of CPU, down from 18 |
+| A list is saved by name, so neighbouring keys have neighbouring values | 5.6 s, down from those 14. Servers that join one by one in no order gain nothing |
+| The worker copies the catalog while its coordinator does | **Not shown.** Four cores are full either way, and there it took 20.7 s against 17.0, in one noisy run each. It can save one copy's time only with idle cores |
+| Verdicts between two other events are folded on every core | Not measured alone. `BenchmarkCatchingUp` is for that |
+| Parts load in random order, since neighbours share a lock. The two indexes and the sites are built in parallel | Not measured alone. The indexes and the sites took 2.1 s of one core |
+| A waiting status takes a census as soon as there is one. It used to wait for the store that follows, of 100 MB | Found by reading |
+| A caller's timeout no longer ends the building of the indexes, after which the progress was loaded again | Found by reading, and has no test |
+
+## Together
+
+Three runs each, in turn, on 32 quiet cores and under one lab, with three restarts in each:
+
+    regionlab fleet scale --servers 60000 --interval 25s --length 30s --balanced 0.95 --slow 4
+
+| | Before (217042ec) | After (1b3a6bb8) |
+|---|---|---|
+| Agents are answered again | 0.67 to 1.19 s | 0.51 to 0.79 s |
+| States are back | 2.04 to 2.36 s | 1.15 to 1.56 s |
+| One site's status | 10 to 69 ms | 10 to 21 ms |
+| The first statement for ten | 0.67 to 1.44 s | 0.72 to 0.81 s |
+| Later ones | 14 to 56 ms | 12 to 22 ms |
+| Honest servers that were ever flagged | 0 | 0 |
+
+These runs lasted about two intervals, so hardly any server could have turned silent. They say little about false flags.
+
+**The mark is not shown to be met, and is probably still missed:** a million is 17 times as many. The final code restarted the million without agents once, and took 27.6 s and 61 s of the worker's CPU.
+That was just after midnight, so the worker presumably had to end and store the day first. A status waits for that.
+
+The cause that remains is that each of two processes decodes every server's JSON, and the worker goes through every record several times. That is about 40 s of CPU before any verdict, at a low priority for over half of it.
+
+## Designs that were not built
+
+| Design | Why not |
+|---|---|
+| Copy the catalog in the order of its revisions | No seeks at all, but it passes every past day and deleted key, so a start would grow with history |
+| The coordinator hands its copy to the worker | It saves the replica 5.6 s, and no decoding |
+| Answer from the stored progress, before the later verdicts are read | That can be two minutes old, and a status is promised to be at most one |
+| Pass a status on to another coordinator meanwhile | Clients can already ask another, and it does nothing when all restart |
+
+## Wrong guesses
+
+- An earlier profile found no single large cause. It ran on the tests' ledger, and the largest was in the real replica.
+- Sorting a scan's seeks looked enough. But a shuffled list spreads one page's keys over thousands of revisions.
+
+## Past days stay on the replicas
+
+A day has the accounts of a progress, and not its memories. A million servers' whole progress takes 100 MB, so their days take under 37 GB a year on each replica, and 9,000 servers' under 0.33 GB. These are computed bounds.
+No start reads them, but a replica's snapshot has them, so with a million it could pass 4 GiB within two months. That was not tried.
+
+They were left because only replicas can reach the archive, and it holds only what they pack. Days would need a new kind of object, with a hash in the catalog, that backups, restores and a change of bucket all know of.
+The other design is to delete days once the tenant's retention has passed. It is simple, but statements are promised to outlast retention.

@@ -1,0 +1,13 @@
+# Tests that had been weakened since 0.5.1
+
+A reviewer (a model) found eight.
+
+| Test | Now |
+|---|---|
+| The upgrade's drill no longer looked at the customer's changes after its restore | It does again. Only enrolments from after the backup are excused. The drill is also played from 0.6.0 |
+| `TestSlowDisksElectALeaderAtTheFirstTry` had lost its limit of time | It has one again, of four writes and 50 ms. The first, of under four writes, never passed: it measured 4.51 s when it was written, and 2.816 s once the election was mended, for a limit of 2.8. Four writes are synced in turn |
+| The drills `archive` and `mixed` were given more cores | They keep them until [the bug](bugs/lookups-behind-polite-work.md) is fixed. It now has a case |
+| Drills with cuts were given a fourth core | They keep it. Why an emptied replica never caught up is still not known |
+| The test of cells had an easier flood | It plays both, since [the fix](bugs/flood-holds-reports.md) |
+| `lab/check/history` only counted jumps of numbers | Each needs its own outage, at its place |
+| A host withholds one slot in three, and not four; the case of withholding in an outage; placement only in fake time; the repeats in `beside_linux_test.go` | Not yet settled |
