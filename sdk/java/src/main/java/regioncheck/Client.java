@@ -5,7 +5,6 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.http.HttpClient;
 import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +32,8 @@ import javax.net.ssl.TrustManagerFactory;
 public final class Client {
   /** It outlasts the ledger's election of a new leader. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+  /** With one coordinator, a call that has had no answer for so long is repeated on another connection. */
+  private static final Duration LONE_PATIENCE = Duration.ofSeconds(3);
   /** The least wait before a submission is repeated. */
   private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
 
@@ -48,11 +50,14 @@ public final class Client {
 
   /** The timeout is for one call, with all its tries. */
   public Client(List<String> urls, String apiKey, SSLContext tls, Duration timeout) {
+    this(urls, apiKey, tls, timeout, System.getProperty("https.proxyHost") == null ? System.getenv() : Map.of());
+  }
+
+  Client(List<String> urls, String apiKey, SSLContext tls, Duration timeout, Map<String, String> environment) {
     if (urls.isEmpty() || timeout.toMillis() <= 0) {
       throw new IllegalArgumentException("a client needs a coordinator's URL, and a timeout above zero");
     }
-    HttpClient http = HttpClient.newBuilder().sslContext(tls).version(HttpClient.Version.HTTP_1_1).followRedirects(HttpClient.Redirect.NEVER).build();
-    this.coordinators = urls.stream().distinct().map(url -> new Coordinator(http, url, apiKey.strip())).toList();
+    this.coordinators = urls.stream().distinct().map(url -> new Coordinator(url, apiKey.strip(), tls, environment)).toList();
     this.timeout = timeout;
   }
 
@@ -131,11 +136,10 @@ public final class Client {
   /** Tries each coordinator until one gives an answer that another would not better. One that gave none gets a second try. */
   private JsonObject call(String path, String body, long deadline) throws IOException, InterruptedException {
     List<Coordinator> tries = inOrder();
-    long longestTry = timeout.toNanos() / (coordinators.size() == 1 ? 1 : 4);
     IOException failure = new HttpTimeoutException("the call's time is up");
     for (int i = 0; i < tries.size() && deadline - System.nanoTime() > 0; i++) {
       try {
-        return tries.get(i).call(path, body, Math.min(longestTry, deadline - System.nanoTime()));
+        return tries.get(i).call(path, body, patience(i), deadline);
       } catch (ProblemException e) {
         // Going on after a second retry-later would multiply an overload.
         if (!e.local() || failure instanceof ProblemException) {
@@ -150,6 +154,14 @@ public final class Client {
       }
     }
     throw failure;
+  }
+
+  /** Returns how many nanoseconds of silence end the try with that index. */
+  private long patience(int index) {
+    if (coordinators.size() > 1) {
+      return timeout.toNanos() / 4;
+    }
+    return index == 0 ? Math.min(LONE_PATIENCE.toNanos(), timeout.toNanos()) : timeout.toNanos();
   }
 
   private List<Coordinator> inOrder() {

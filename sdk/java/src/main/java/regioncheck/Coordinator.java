@@ -3,34 +3,42 @@ package regioncheck;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Base64;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
 
 /** One coordinator, as a client sees it. After a failure it is avoided, but for one trial call in each period, until it answers. */
 final class Coordinator {
   private static final Duration AVOID_FOR = Duration.ofSeconds(5);
 
-  private final HttpClient http;
+  private final Pool pool;
+  /** Null unless the environment names one. */
+  private final URI proxy;
   private final String url;
   private final String apiKey;
   private boolean failed;
   private long trialAt;
 
-  Coordinator(HttpClient http, String url, String apiKey) {
-    this.http = http;
+  Coordinator(String url, String apiKey, SSLContext tls, Map<String, String> environment) {
     this.url = url.strip().replaceFirst("/$", "");
     this.apiKey = apiKey;
     if (!this.url.startsWith("https://") || URI.create(this.url).getHost() == null) {
       throw new IllegalArgumentException("the coordinator URL \"" + url + "\" is not of the form https://HOST:PORT");
     }
+    HttpClient.Builder http = HttpClient.newBuilder().sslContext(tls).version(HttpClient.Version.HTTP_1_1).followRedirects(HttpClient.Redirect.NEVER);
+    this.proxy = Proxies.find(URI.create(this.url), environment);
+    if (proxy != null) {
+      http.proxy(ProxySelector.of(InetSocketAddress.createUnresolved(proxy.getHost(), proxy.getPort() < 0 ? 80 : proxy.getPort())));
+    }
+    this.pool = new Pool(http::build);
   }
 
   /** Says whether a new call should try the others first. */
@@ -38,11 +46,11 @@ final class Coordinator {
     return failed && trialAt - System.nanoTime() > 0;
   }
 
-  /** Posts the body, or with null gets the path. The time covers the whole answer. */
-  JsonObject call(String path, String body, long nanos) throws IOException, InterruptedException {
+  /** Posts the body, or with null gets the path. The times are as for {@link Pool#send}. */
+  JsonObject call(String path, String body, long patience, long deadline) throws IOException, InterruptedException {
     noteCall();
     try {
-      JsonObject answer = read(send(path, body, nanos));
+      JsonObject answer = read(pool.send(request(path, body), patience, deadline));
       noteResult(Duration.ZERO);
       return answer;
     } catch (ProblemException e) {
@@ -63,21 +71,15 @@ final class Coordinator {
     trialAt = System.nanoTime() + avoidFor.toNanos();
   }
 
-  private HttpResponse<String> send(String path, String body, long nanos) throws IOException, InterruptedException {
+  private HttpRequest request(String path, String body) {
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path));
     if (body != null) {
       request.header("Authorization", "Bearer " + apiKey).header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body));
     }
-    Future<HttpResponse<String>> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
-    try {
-      return response.get(nanos, TimeUnit.NANOSECONDS);
-    } catch (ExecutionException e) {
-      throw new IOException(url + ": " + e.getCause(), e.getCause());
-    } catch (TimeoutException e) {
-      throw new HttpTimeoutException(url + " did not answer in time");
-    } finally {
-      response.cancel(true);
+    if (proxy != null && proxy.getUserInfo() != null) { // The JDK sends this only in its request for a tunnel.
+      request.header("Proxy-Authorization", "Basic " + Base64.getEncoder().encodeToString(proxy.getUserInfo().getBytes(StandardCharsets.UTF_8)));
     }
+    return request.build();
   }
 
   private JsonObject read(HttpResponse<String> response) throws IOException {

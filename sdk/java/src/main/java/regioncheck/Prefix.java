@@ -16,6 +16,12 @@ record Prefix(BigInteger address, int familyBits, int bits) {
 
   /** Returns null unless the text is an address, or a prefix no wider than /16 in IPv4 or /32 in IPv6. */
   static Prefix parse(String text) {
+    Prefix prefix = parseAnyWidth(text);
+    return prefix == null || prefix.bits < (prefix.familyBits == 32 ? 16 : 32) ? null : prefix;
+  }
+
+  /** Returns null unless the text is an address or a prefix. */
+  static Prefix parseAnyWidth(String text) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
       return null;
@@ -30,7 +36,7 @@ record Prefix(BigInteger address, int familyBits, int bits) {
     int familyBits = 8 * address.length;
     int freeBits = parts.group(2) == null ? 0 : (writtenAsIpv6 ? 128 : 32) - Integer.parseInt(parts.group(2));
     int bits = familyBits - freeBits;
-    return freeBits < 0 || bits < (familyBits == 32 ? 16 : 32) ? null : new Prefix(new BigInteger(1, address), familyBits, bits);
+    return freeBits < 0 || bits < 0 ? null : new Prefix(new BigInteger(1, address), familyBits, bits);
   }
 
   boolean holds(Prefix seen) {
