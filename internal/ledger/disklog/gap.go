@@ -56,6 +56,10 @@ func (l *Log) diagnose(last entry.Position) (gap *GapError, dropped int64, err e
 		g.size, g.header, lost = frameHeader+int(h.size), &h, h.Index
 		failed = g.size
 	}
+	unflagged, err := l.lacksSyncFlags(l.end.Segment)
+	if err != nil {
+		return nil, 0, err
+	}
 	placed := g.header != nil
 	err = l.salvage(l.end, func(h header, _ []byte, at Place) bool {
 		if !placed {
@@ -63,13 +67,24 @@ func (l *Log) diagnose(last entry.Position) (gap *GapError, dropped int64, err e
 				g.size = int(at.Offset - g.at.Offset)
 			}
 		}
-		synced = synced || h.afterSync || h.commit >= lost
+		// A commit index is poor evidence of a sync, since a follower that is behind writes entries that are committed already.
+		synced = synced || h.afterSync || unflagged && h.commit >= lost
 		return !synced
 	})
 	if err != nil || !synced && (failed > len(rest) || blank(rest[:failed], g.at.Offset)) {
 		return nil, int64(used), err
 	}
 	return g, 0, nil
+}
+
+// lacksSyncFlags reports whether a segment is of a release that set afterSync in no frame.
+func (l *Log) lacksSyncFlags(segment uint32) (bool, error) {
+	found := make([]byte, len(magicV1))
+	err := l.ReadAt(found, Place{Segment: segment})
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	return string(found) == magicV1, err
 }
 
 // withoutZeros returns the length of b without the zeros at its end.

@@ -2,6 +2,7 @@ package disklog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"testing"
 
@@ -69,6 +70,19 @@ func TestZerosAreATornWriteOnlyIfNothingShowsThemSynced(t *testing.T) {
 	}
 }
 
+func TestATornWriteOfCommittedEntriesIsNoDamage(t *testing.T) {
+	l, _ := reopen(t, vfs.NewMem())
+	var entries []*raftpb.Entry
+	for index := range uint64(3) {
+		entries = append(entries, numbered(index+1, bytes.Repeat([]byte{1}, 2000)))
+	}
+	places, err := l.Append(entries, 3)
+	require.NoError(t, errors.Join(err, l.Sync()))
+	require.NoError(t, l.overwrite(make([]byte, sealSize), Place{l.end.Segment, sealOffset(l.end.Offset)}))
+	require.NoError(t, l.overwrite(make([]byte, 2*sector), places[1].Data(100)))
+	require.Nil(t, findGap(t, l))
+}
+
 func TestZerosAcrossSeveralFramesAreFilledAtOnce(t *testing.T) {
 	l, entries, places := written(t)
 	require.NoError(t, l.overwrite(make([]byte, 8000), places[0]))
@@ -91,6 +105,10 @@ func TestZerosInAnOlderSegmentAreATornWriteOnlyIfNothingShowsThemCommitted(t *te
 		l, entries, places := written(t)
 		for i, e := range entries {
 			require.NoError(t, l.overwrite(AppendFrame(nil, e, uint64(i)), places[i]))
+			header := make([]byte, segmentHeader-4)
+			require.NoError(t, l.ReadAt(header, Place{Segment: places[i].Segment}))
+			copy(header, magicV1)
+			require.NoError(t, l.overwrite(binary.BigEndian.AppendUint32(header, Checksum(header)), Place{Segment: places[i].Segment}))
 		}
 		require.NoError(t, l.overwrite(make([]byte, sealSize), Place{l.end.Segment, sealOffset(l.end.Offset)}))
 		require.NoError(t, l.overwrite(make([]byte, 2*sector), places[victim].Data(100)))

@@ -85,18 +85,21 @@ func TestALostHeaderIsNeverRepairedWithAnotherEntry(t *testing.T) {
 	require.Greater(t, filled, 200, "most frames replace nothing, and are repaired")
 }
 
-// The later frames of a torn write can show a commit index beyond the lost one, so it looks like damage.
+// Zeros in the last write are damage while its seal shows it synced. Without that it is torn, whatever commit index its later frames have.
 func TestATornWriteIsNeverRepairedWithAnotherEntry(t *testing.T) {
-	var gaps int
 	for seed := range uint64(200) {
-		c := newContested(t, rand.New(rand.NewPCG(seed, 2)), 2*sector)
-		first := c.writes[len(c.writes)-1][0]
-		require.NoError(t, c.overwrite(make([]byte, sector-first.Offset%sector), first))
-		require.NoError(t, c.overwrite(make([]byte, sealSize), Place{c.end.Segment, sealOffset(c.end.Offset)}))
-		if gap := findGap(t, c.Log); gap != nil {
-			c.offerEveryVersion(t, gap)
-			gaps++
+		for _, sealed := range []bool{true, false} {
+			c := newContested(t, rand.New(rand.NewPCG(seed, 2)), 2*sector)
+			first := c.writes[len(c.writes)-1][0]
+			require.NoError(t, c.overwrite(make([]byte, sector-first.Offset%sector), first))
+			if !sealed {
+				require.NoError(t, c.overwrite(make([]byte, sealSize), Place{c.end.Segment, sealOffset(c.end.Offset)}))
+			}
+			gap := findGap(t, c.Log)
+			require.Equal(t, sealed, gap != nil, "seed %d", seed)
+			if sealed {
+				c.offerEveryVersion(t, gap)
+			}
 		}
 	}
-	require.Positive(t, gaps)
 }
