@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/store"
@@ -50,6 +51,32 @@ func testAFolderThatIsBeyondRepairIsFilledAgain(t *testing.T) {
 	}
 	require.Equal(t, 2, strings.Count(victim.Log(), "moved the damaged files aside"))
 	require.Equal(t, saved, audit(t, c)[0])
+}
+
+func TestAReplicaPacksAgainAfterItsRowsWereDamaged(t *testing.T) {
+	simtest.Test(t, testAReplicaPacksAgainAfterItsRowsWereDamaged)
+}
+
+func testAReplicaPacksAgainAfterItsRowsWereDamaged(t *testing.T) {
+	cluster := startPacking(t, 3, nil)
+	c, victim := cluster.Client(), cluster.Nodes[0]
+	put := func(key string) {
+		_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: key, Value: []byte("value")}}})
+		require.NoError(t, err)
+	}
+	put("tenant/north")
+	outgrow(t, cluster)
+	names, err := victim.Disk.List(ledgertest.Dir + "/rows")
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.NoError(t, disklog.WriteFile(victim.Disk, ledgertest.Dir+"/rows/"+name, []byte("spoilt")))
+	}
+	put("tenant/south")
+	outgrow(t, cluster)
+	snap, err := store.ReadSnapshot(victim.Disk, ledgertest.Dir)
+	require.NoError(t, err)
+	require.NoError(t, snap.CheckRows())
 }
 
 func TestNothingIsMovedAsideWhileMostFoldersAreBeyondRepair(t *testing.T) {

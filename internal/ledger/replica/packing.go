@@ -128,6 +128,9 @@ func (e *engine) packOne() (packed bool, err error) {
 	if damaged, ok := errors.AsType[store.DamagedError](err); ok {
 		return false, e.getPast(damaged, upTo)
 	}
+	if errors.Is(err, store.ErrDamagedRows) {
+		return false, e.replaceRows(err, upTo)
+	}
 	if packed {
 		e.cfg.Log.Debug("packed old entries", "up_to", e.store.Snapshot().Index)
 	}
@@ -139,20 +142,39 @@ func (e *engine) getPast(damaged store.DamagedError, upTo uint64) error {
 	e.damage.repairing.Lock()
 	err := e.repair(damaged)
 	e.damage.repairing.Unlock()
-	for name := range e.peers.all() {
-		if err == nil {
-			break
-		}
-		var snap *store.Snapshot
-		if snap, err = e.store.Fetch(e.ctx, e.source(name)); err == nil {
-			err = e.store.Adopt(snap, upTo)
-		}
+	if err != nil {
+		err = e.adoptFromPeers(upTo)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", damaged, err)
 	}
 	e.damage.forget()
 	return nil
+}
+
+// replaceRows gets past a damaged file of rows, with a peer's snapshot.
+func (e *engine) replaceRows(damage error, upTo uint64) error {
+	e.metrics.damaged.Inc()
+	if err := e.adoptFromPeers(upTo); err != nil {
+		return fmt.Errorf("%w: %w", damage, err)
+	}
+	e.cfg.Log.Warn("took a peer's snapshot in place of a damaged one; check the disk", "error", damage)
+	return nil
+}
+
+// adoptFromPeers takes the snapshot of any peer that has packed further.
+func (e *engine) adoptFromPeers(upTo uint64) error {
+	err := errors.New("there is no other replica")
+	for name := range e.peers.all() {
+		var snap *store.Snapshot
+		if snap, err = e.store.Fetch(e.ctx, e.source(name)); err == nil {
+			err = e.store.Adopt(snap, upTo)
+		}
+		if err == nil {
+			break
+		}
+	}
+	return err
 }
 
 func (e *engine) source(peer string) store.Source {

@@ -27,6 +27,9 @@ const (
 	partBytes = 1 << 20
 )
 
+// ErrDamagedRows means that a part is missing, or does not fit its name.
+var ErrDamagedRows = fmt.Errorf("%w", disklog.ErrDamaged)
+
 type partSum [32]byte
 
 func (sum partSum) name() string { return hex.EncodeToString(sum[:]) + partSuffix }
@@ -75,7 +78,7 @@ func (snap *Snapshot) readPart(sum partSum) ([]byte, error) {
 	var b bytes.Buffer
 	err := snap.from.copy(&b, sum.name())
 	if errors.Is(err, fs.ErrNotExist) || err == nil && sha256.Sum256(b.Bytes()) != sum {
-		err = disklog.ErrDamaged
+		err = ErrDamagedRows
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the snapshot's %s/%s: %w", partsDir, sum.name(), err)
@@ -127,9 +130,25 @@ func (snap *Snapshot) CheckRows() error {
 
 // CopyRows gives a folder the parts that it lacks, and reads them from there from then on. If it is cut short, it goes on the next time.
 func (snap *Snapshot) CopyRows(disk vfs.FS, dir string) error {
+	return snap.copyRowsUnless(disk, dir, func(sum partSum) bool {
+		_, err := disk.Stat(disk.PathJoin(dir, partsDir, sum.name()))
+		return err == nil
+	})
+}
+
+// fetchRows is CopyRows from another folder. It reads the parts that are here already, and replaces any that is damaged.
+func (snap *Snapshot) fetchRows(disk vfs.FS, dir string) error {
+	here := Snapshot{from: SourceAt(disk, dir)}
+	return snap.copyRowsUnless(disk, dir, func(sum partSum) bool {
+		_, err := here.readPart(sum)
+		return err == nil
+	})
+}
+
+func (snap *Snapshot) copyRowsUnless(disk vfs.FS, dir string, has func(partSum) bool) error {
 	sums := snap.partSums()
 	for _, sum := range sums {
-		if _, err := disk.Stat(disk.PathJoin(dir, partsDir, sum.name())); err == nil {
+		if has(sum) {
 			continue
 		}
 		content, err := snap.readPart(sum)

@@ -114,7 +114,7 @@ func (s *Store) Fetch(ctx context.Context, from Source) (*Snapshot, error) {
 		return nil, errNoArchive
 	}
 	s.fetched.Store(snap.Index)
-	if err := cmp.Or(s.ForgetPurged(), snap.CopyRows(s.opts.FS, s.opts.Dir)); err != nil {
+	if err := cmp.Or(s.ForgetPurged(), snap.fetchRows(s.opts.FS, s.opts.Dir)); err != nil {
 		return nil, err
 	}
 	return snap, errors.Join(from.CopyPacks(ctx, snap, s.packs), s.inherit(snap))
