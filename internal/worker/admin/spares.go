@@ -30,12 +30,21 @@ type replacement struct {
 
 var replacements = catalog.NewKind[replacement]("replacement").Unlisted()
 
-// spares puts a spare in the place of a dead replica of its zone. The spare copies the ledger as a learner, the leader gives it a vote
-// once it has caught up, and only then is the dead one removed and revoked. Every coordinator takes these steps, and each is safe to repeat.
+// spares puts a spare in the place of a dead replica of its zone. Every coordinator takes these steps, and each is safe to repeat.
+//
+//  1. The dead replica leaves the membership. If it stayed, the spare's vote would raise the quorum, and the spare's death stop the ledger.
+//  2. The spare copies the ledger as a learner, and the leader gives it a vote. If it dies first, another spare or the replica itself is called on.
+//  3. The dead replica is revoked.
 type spares struct {
 	service
-	// deadSince has the voters that neither this coordinator nor the leader has heard at any look since then.
-	deadSince map[string]time.Time
+	// lapses has the replicas that have taken no part at any look for some time.
+	lapses map[string]lapse
+}
+
+// A lapse says since when a replica has taken no part, and what it had applied then.
+type lapse struct {
+	since   time.Time
+	applied uint64
 }
 
 // KeepReplicas replaces dead replicas with spares, until ctx ends.
@@ -53,8 +62,8 @@ func sparesIn(snapshot *catalog.Snapshot) []*enrol.Node {
 }
 
 func (s *spares) step(ctx context.Context) error {
-	before := s.deadSince
-	s.deadSince = map[string]time.Time{}
+	before := s.lapses
+	s.lapses = map[string]lapse{}
 	if _, begun := replacements.Get(s.Catalog.Snapshot(), ""); !begun && len(sparesIn(s.Catalog.Snapshot())) == 0 {
 		return nil
 	}
@@ -70,18 +79,37 @@ func (s *spares) step(ctx context.Context) error {
 	}
 	leader, _ := memberOf(status, status.Leader)
 	for _, m := range status.Members {
-		if since, known := before[m.Name]; !m.Up && slices.Contains(leader.Behind, m.Name) {
-			if !known {
-				since = time.Now()
-			}
-			s.deadSince[m.Name] = since
+		if !takesNoPart(m, leader) {
+			continue
 		}
+		l, known := before[m.Name]
+		if !known || m.Applied > l.applied {
+			l = lapse{since: time.Now(), applied: m.Applied}
+		}
+		s.lapses[m.Name] = l
 	}
 	if r, begun := replacements.Get(snapshot, ""); begun {
 		return s.carryOn(ctx, snapshot, status, *r)
 	}
 	return s.begin(ctx, snapshot, status)
 }
+
+// takesNoPart reports whether a member is silent, or says that it cannot work, as with a dead disk. One that only the
+// leader cannot reach does not count, since the fault may be the leader's.
+func takesNoPart(m, leader ledger.Member) bool {
+	if m.Learner {
+		return !m.Up || m.Problem != "" || len(m.Waiting) > 0
+	}
+	cutOff := !m.Recovering && slices.Contains(m.Behind, leader.Name)
+	return slices.Contains(leader.Behind, m.Name) && (!m.Up || m.Problem != "" && !cutOff && !m.Excluded)
+}
+
+func (s *spares) isDead(name string) bool {
+	l, lapsed := s.lapses[name]
+	return lapsed && time.Since(l.since) >= DeadAfter
+}
+
+func works(m ledger.Member) bool { return m.Up && !m.Learner && !m.Recovering && m.Problem == "" }
 
 func memberOf(status ledger.Status, name string) (ledger.Member, bool) {
 	if i := slices.IndexFunc(status.Members, func(m ledger.Member) bool { return m.Name == name }); i >= 0 {
@@ -90,40 +118,98 @@ func memberOf(status ledger.Status, name string) (ledger.Member, bool) {
 	return ledger.Member{}, false
 }
 
+// nextSpare picks a spare of a zone that answers. It takes them in turn after the named one, so that two bad ones do not keep out a third.
+func (s *spares) nextSpare(snapshot *catalog.Snapshot, status ledger.Status, zone, after string) (name string, found bool) {
+	var names []string
+	for _, spare := range sparesIn(snapshot) {
+		_, inUse := memberOf(status, spare.Spec.Name) // A restore can make a member of one.
+		if !inUse && spare.Spec.Zone == zone && s.Replicas.Reaches(spare.Spec.Name) && !isLeaving(snapshot, spare) {
+			names = append(names, spare.Spec.Name)
+		}
+	}
+	if len(names) == 0 {
+		return "", false
+	}
+	slices.Sort(names)
+	next, _ := slices.BinarySearch(names, after)
+	return names[next%len(names)], true
+}
+
 func (s *spares) begin(ctx context.Context, snapshot *catalog.Snapshot, status ledger.Status) error {
 	for _, dead := range enrol.WithRole(snapshot, identity.Ledger) {
-		if since, silent := s.deadSince[dead.Spec.Name]; !silent || time.Since(since) < DeadAfter {
+		if m, _ := memberOf(status, dead.Spec.Name); m.Learner || !s.isDead(dead.Spec.Name) {
 			continue
 		}
-		for _, spare := range sparesIn(snapshot) {
-			_, inUse := memberOf(status, spare.Spec.Name) // A restore can make a member of one.
-			if inUse || spare.Spec.Zone != dead.Spec.Zone || !s.Replicas.Reaches(spare.Spec.Name) || isLeaving(snapshot, spare) {
-				continue
-			}
-			s.Log.Warn("replacing a dead replica with a spare", "replica", dead.Spec.Name, "spare", spare.Spec.Name)
-			return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-				_, begun := replacements.Read(tx, "")
-				if now, _ := enrol.Nodes.Read(tx, dead.Spec.Name); !begun && now.Joined == dead.Joined {
-					replacements.Put(tx, "", replacement{Spare: spare.Spec.Name, Dead: dead.Spec.Name, Joined: dead.Joined})
-				}
-				return nil
-			})
+		spare, found := s.nextSpare(snapshot, status, dead.Spec.Zone, "")
+		if !found {
+			continue
 		}
+		s.Log.Warn("replacing a dead replica with a spare", "replica", dead.Spec.Name, "spare", spare)
+		return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+			_, begun := replacements.Read(tx, "")
+			if now, _ := enrol.Nodes.Read(tx, dead.Spec.Name); !begun && now.Joined == dead.Joined {
+				replacements.Put(tx, "", replacement{Spare: spare, Dead: dead.Spec.Name, Joined: dead.Joined})
+			}
+			return nil
+		})
 	}
 	return nil
 }
 
 func (s *spares) carryOn(ctx context.Context, snapshot *catalog.Snapshot, status ledger.Status, r replacement) error {
-	spare, enrolled := enrol.Nodes.Get(snapshot, r.Spare)
-	if !enrolled || isLeaving(snapshot, spare) { // An operator has taken over.
-		return s.end(ctx, r, func(*catalog.Tx) error { return nil })
+	for _, other := range sparesIn(snapshot) { // These were called on earlier, and given up.
+		if m, _ := memberOf(status, other.Spec.Name); m.Learner && m.Name != r.Spare {
+			return s.setMember(ctx, other.Spec, false)
+		}
 	}
-	switch m, isMember := memberOf(status, r.Spare); {
-	case !isMember:
+	spare, enrolled := enrol.Nodes.Get(snapshot, r.Spare)
+	dead, deadEnrolled := enrol.Nodes.Get(snapshot, r.Dead)
+	deadEnrolled = deadEnrolled && dead.Joined == r.Joined && !isLeaving(snapshot, dead)
+	successor, called := memberOf(status, r.Spare)
+	old, stillMember := memberOf(status, r.Dead)
+	switch {
+	case !enrolled || isLeaving(snapshot, spare): // An operator has taken over.
+		if deadEnrolled && !stillMember {
+			return s.setMember(ctx, dead.Spec, true)
+		}
+		return s.callOff(ctx, r)
+	case called && !successor.Learner: // If it has died since, it is replaced in its turn.
+		return s.finish(ctx, snapshot, r)
+	case works(old) && called:
+		return s.setMember(ctx, spare.Spec, false)
+	case works(old):
+		return s.callOff(ctx, r)
+	case !called:
+		if deadEnrolled {
+			if err := s.setMember(ctx, dead.Spec, false); err != nil {
+				return err
+			}
+		}
 		return s.setMember(ctx, spare.Spec, true)
-	case !m.Up || m.Learner || m.Recovering || m.Problem != "":
+	case !s.isDead(r.Spare):
 		return nil
 	}
+	if next, found := s.nextSpare(snapshot, status, spare.Spec.Zone, r.Spare); found {
+		s.Log.Warn("giving up a dead spare for another", "replica", r.Dead, "dead_spare", r.Spare, "spare", next)
+		return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+			if now, _ := replacements.Read(tx, ""); now == r {
+				replacements.Put(tx, "", replacement{Spare: next, Dead: r.Dead, Joined: r.Joined})
+			}
+			return nil
+		})
+	}
+	if deadEnrolled { // As a learner it gets its vote back if it returns before the spare does.
+		return s.setMember(ctx, dead.Spec, true)
+	}
+	return nil
+}
+
+func (s *spares) callOff(ctx context.Context, r replacement) error {
+	return s.end(ctx, r, func(*catalog.Tx) error { return nil })
+}
+
+// finish revokes the dead replica, whose vote the spare now has.
+func (s *spares) finish(ctx context.Context, snapshot *catalog.Snapshot, r replacement) error {
 	if dead, known := enrol.Nodes.Get(snapshot, r.Dead); known && dead.Joined == r.Joined {
 		if err := s.setMember(ctx, dead.Spec, false); err != nil {
 			return err
