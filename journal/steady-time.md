@@ -26,8 +26,7 @@ valid steady time, and nothing is migrated. The row is in the catalog, so snapsh
 
 - When every replica was stopped, nobody measured the gap. It is taken from the dates, never negative, and marked as unmeasured. Retention leaves such time out when it proves an age.
 - Within an epoch the time follows adjustments of up to 2 s at once.
-- Verdicts still expire early if every node's clock, the verifiers' too, is ahead alike. Requiring measured time as well would stop that. But a cluster that was off, suspended or restored would then keep data
-  past the period that its tenant set, so it was not done.
+- Verdicts at first still expired early if every clock was ahead alike. [Retention now counts measured time too.](bugs/all-clocks-ahead-expire.md)
 
 ## Wrong guesses
 

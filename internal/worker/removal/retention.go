@@ -60,7 +60,14 @@ func cutOffIn(snapshot *catalog.Snapshot, name string, now time.Time) time.Time 
 	if restored := time.UnixMicro(int64(catalog.Tenants.Revision(snapshot))); restored.After(back) {
 		back = restored
 	}
-	return cutOff(tenant, back, now)
+	byDates := cutOff(tenant, back, now)
+	if byDates.IsZero() {
+		return byDates
+	}
+	// Whoever sets a period goes by the dates of that day, and has a day to think again. Any later gain in the date has nobody's word.
+	period := now.Truncate(day).Sub(byDates)
+	measuredMs := snapshot.Timeline().DateAtAge(period, now.UnixMilli(), tenant.RetentionSet.UnixMilli())
+	return time.UnixMilli(min(measuredMs, byDates.UnixMilli())).UTC().Truncate(day)
 }
 
 // cutOff returns the midnight before which a tenant's verdicts have expired, or zero if none may. Nothing

@@ -268,3 +268,37 @@ func TestADateALittleAheadHoldsBackNoVerdictOnceItsAgeHasBeenMeasured(t *testing
 	require.Zero(t, expired(putRight, steady.Between(3, ago(4).UnixMilli(), true, ago(1).UnixMilli())), "the clocks only leapt again")
 	require.Zero(t, expired(putRight, steady.Between(3, ago(4).UnixMilli(), false, ago(1).UnixMilli())), "nobody measured three of the days")
 }
+
+func TestNothingExpiresEarlyWhenEveryClockIsAhead(t *testing.T) {
+	t.Parallel()
+	on := func(days int) time.Time { return time.Date(2027, 1, days, 12, 0, 0, 0, time.UTC) }
+	step := func(from, to int, measured bool) steady.Step {
+		return steady.Between(uint64(to), on(from).UnixMilli(), measured, on(to).UnixMilli())
+	}
+	// A period of 30 days is set on the day set. Verdicts from before the day want have expired on the day today.
+	for name, c := range map[string]struct {
+		set, today, want int
+		steps            []steady.Step
+	}{
+		"no step":                   {1, 50, 20, nil},
+		"the clocks leap":           {1, 400, 20, []steady.Step{step(50, 400, true)}},
+		"all start on wrong clocks": {1, 400, 20, []steady.Step{step(50, 400, false)}},
+		"twice":                     {1, 405, 25, []steady.Step{step(50, 60, false), step(65, 405, true)}},
+		"they are put right":        {1, 52, 22, []steady.Step{step(50, 400, true), step(401, 51, true)}},
+		"a period has passed since": {1, 431, 401, []steady.Step{step(50, 400, false)}},
+		"the period is set later":   {401, 403, 373, []steady.Step{step(50, 400, false)}},
+	} {
+		store := catalogtest.New()
+		for _, step := range c.steps {
+			store.RecordStep(t, step)
+		}
+		tenants := catalog.New(store)
+		_, err := tenants.Sync(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, tenants.Update(t.Context(), func(tx *catalog.Tx) error {
+			catalog.Tenants.Put(tx, "north", catalog.Tenant{RetentionDays: 30, RetentionSet: on(c.set)})
+			return nil
+		}))
+		require.Equal(t, on(c.want).Truncate(day), cutOffIn(tenants.Snapshot(), "north", on(c.today)), name)
+	}
+}

@@ -1,0 +1,15 @@
+# Retention deleted verdicts early when every clock was ahead
+
+**Found by** the developer of [steady time](../steady-time.md) (a model), by reading.
+
+**How it showed.** If the clocks of all replicas, coordinators and verifiers leapt a year, a year's verdicts expired, for good.
+
+**Cause.** The cut-off was a date, and clocks that agreed were believed.
+
+**Fix.** The ledger already records how much the date gained in each leap and each stop. The cut-off now moves back by those gains, for verdicts from before them. A gain from before the period was set is believed: an operator chose that period by those dates. That is also the way to catch up after a long stop.
+
+**Cost.** After a stop of every replica, or a restore, earlier verdicts are kept that much longer.
+
+**What is left.** Verdicts expire early if a period is set while every clock is ahead, and they stay so for a day. An erasure's least age still goes by the dates. At cluster version 1 no leap is recorded.
+
+**Test.** `TestNothingExpiresEarlyWhenEveryClockIsAhead`.
