@@ -314,6 +314,28 @@ func TestAForcesTermAloneGivesUpNothingThatWasReturned(t *testing.T) {
 	require.NotNil(t, f.leader(), "a second force is the way out")
 }
 
+func TestAForceNamesACoordinatorWhoseMarksDoNotReachTheTail(t *testing.T) {
+	for name, forget := range map[string]func(returned entry.Mark) []entry.Mark{
+		"it has only those of later terms": func(returned entry.Mark) []entry.Mark {
+			return []entry.Mark{{Position: entry.Position{Term: returned.Term + 20, Index: returned.Index + 20}}}
+		},
+		"its first of the term is past the log": func(returned entry.Mark) []entry.Mark {
+			return []entry.Mark{{Position: entry.Position{Term: returned.Term - 1, Index: 1}}, {Position: entry.Position{Term: returned.Term, Index: returned.Index + 1}}}
+		},
+	} {
+		f := newForceSim(1, 3, Config{})
+		m, c := f.roles(), f.tellers[1]
+		f.crash(m[2])
+		require.True(t, f.check(c))
+		f.crash(m[0])
+		f.restart(m[1:]...)
+		c.marks, f.packets = forget(c.marks[len(c.marks)-1]), nil
+		f.pass(50)
+		_, err := f.prepare(m[1:]...)
+		require.ErrorContains(t, err, "[c2]", name)
+	}
+}
+
 // shutOut returns a forced ledger, whose first replica is stopped and has what the force lost.
 func shutOut(t *testing.T) (*sim, []*machine) {
 	t.Helper()

@@ -23,9 +23,17 @@ type hearing struct {
 
 // NoteHeard follows a coordinator's marks, in the same turn. One that has none of its own has lost them, or has yet to read them.
 func (n *Node) NoteHeard(coordinator string, own []entry.Mark) {
-	if len(own) > 0 && n.leader == raft.None && !n.installing && n.durable == n.last {
+	if len(own) > 0 && n.leader == raft.None && !n.installing && n.durable == n.last && n.speaksForTail(own) {
 		n.heard[coordinator] = hearing{tick: n.ticks, log: n.last, mark: own[len(own)-1].Position}
 	}
+}
+
+// speaksForTail reports whether a coordinator's marks have confirmed all of this log that they could stand for. They have not if the
+// oldest comes later, since it keeps only so many, or if one is of a term of the tail and could not be matched with it.
+func (n *Node) speaksForTail(own []entry.Mark) bool {
+	confirmed := n.fingerprint(n.confirmed()).Position
+	unmatched := func(m entry.Mark) bool { return confirmed.Behind(m.Position) && m.Term <= n.last.Term }
+	return confirmed == n.last || !confirmed.Behind(own[0].Position) && !slices.ContainsFunc(own, unmatched)
 }
 
 // heardSince reports whether a coordinator has told its marks to the log as it is now, lately and after the given tick.
