@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -353,5 +354,9 @@ func TestAForceWaitsForANamedReplicaThatIsSlowerThanAnother(t *testing.T) {
 		return err == nil && status.Members[1].Up && status.Members[2].Up
 	}, ledgertest.Patience, 10*time.Millisecond)
 	slow.Delay(300 * time.Millisecond)
-	require.NoError(t, operator.ForceRecovery(patient(t), []string{slow.Name}, nil))
+	forced := make(chan error, 1)
+	go func() { forced <- operator.ForceRecovery(t.Context(), []string{slow.Name}, nil) }()
+	require.Eventually(t, func() bool { return strings.Contains(slow.Log(), "recovery forced") }, ledgertest.Patience, 10*time.Millisecond)
+	slow.Delay(0) // Elections are not made for such a round trip.
+	require.NoError(t, <-forced)
 }

@@ -30,8 +30,14 @@ func (n *Node) tickCanvass() {
 }
 
 func (n *Node) askCanvassed() {
-	if n.canvassing() {
-		n.tellAll(Message{kind: kindAsk, nonce: n.canvass.nonce})
+	if !n.canvassing() {
+		return
+	}
+	answers := n.canvassed()
+	for _, replica := range n.known.Replicas {
+		if _, answered := answers[replica.Name]; !answered && replica.Name != n.cfg.Name {
+			n.ask(n.peer(replica.Name), n.canvass.nonce)
+		}
 	}
 }
 
