@@ -80,6 +80,21 @@ func (n *Node) excludes(theirs fingerprint) bool {
 	return n.fingerprint(theirs.Index).differs(theirs)
 }
 
+// sumOf returns the sum in an entry's fingerprint, or 0 if the log lacks that entry.
+func (n *Node) sumOf(at entry.Position) uint64 {
+	if f := n.fingerprint(min(at.Index, n.durable.Index, n.last.Index)); f.Position == at {
+		return f.sum
+	}
+	return 0
+}
+
+// usedTermTwice reports whether this log has another entry under the term and index of a peer's last. Raft would take the
+// two logs for one, and each replica would apply its own.
+func (n *Node) usedTermTwice(theirs standing) bool {
+	ours := fingerprint{theirs.durable, n.sumOf(theirs.durable)}
+	return ours.differs(fingerprint{theirs.durable, theirs.durableSum}) && !n.cfg.skipConflicts
+}
+
 // refuse withdraws all that was agreed with a peer whose log conflicts with this one.
 func (n *Node) refuse(p *peer, m Message) {
 	if !p.conflicts {

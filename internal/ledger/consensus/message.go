@@ -55,7 +55,9 @@ type standing struct {
 	term    uint64
 	last    entry.Position
 	durable entry.Position
-	final   fingerprint
+	// durableSum is as in the fingerprint of that entry. Only asks and answers have it.
+	durableSum uint64
+	final      fingerprint
 	// These three are as in noting.
 	owed, applied entry.Position
 	led           uint64
@@ -99,6 +101,12 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	if m.kind == kindAnswer && m.standing.follows {
 		tail.Reject = new(true) // Earlier releases ignore that field of an answer.
 	}
+	if m.kind == kindAsk {
+		tail = new(raftpb.Message)
+	}
+	if (m.kind == kindAsk || m.kind == kindAnswer) && m.standing.durableSum != 0 {
+		tail.Commit = &m.standing.durableSum // They ignore this one too.
+	}
 	return proto.MarshalOptions{}.MarshalAppend(b, tail)
 }
 
@@ -129,8 +137,9 @@ func Decode(b []byte) (Message, error) {
 		m.standing.listed = entry.ReadRuns(&more)
 		r.Require(more.Close() == nil)
 	}
-	if m.kind == kindAnswer {
-		m.standing.follows = m.raft.GetReject()
+	if m.kind == kindAsk || m.kind == kindAnswer {
+		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
+		m.standing.durableSum = m.raft.GetCommit()
 		m.raft.Reset()
 	}
 	return m, r.Close()

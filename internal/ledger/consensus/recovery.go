@@ -233,8 +233,8 @@ func (n *Node) closeRound() {
 		n.askAgain()
 	case n.saveEpoch(term, best):
 	default:
-		if best.Index > 0 && !r.proven && n.doubtLog(term) && leader.leader {
-			term++ // so that it is elected again, and hears of the doubt
+		if best.Index > 0 && !r.proven && n.doubtLog(term) {
+			term = n.termAfterDoubt(term, leader.leader)
 		}
 		n.settle(term, best)
 		if founding && n.cfg.Name == slices.Min(voters) {

@@ -66,7 +66,7 @@ func (n *Node) Receive(from string, m Message) {
 	case m.kind == kindStale:
 		n.askForToken(p)
 	case m.kind == kindRefuse && m.nonce != n.run: // it is of an earlier run's log
-	case m.kind == kindRefuse || n.excludes(m.standing.final):
+	case m.kind == kindRefuse || n.excludes(m.standing.final) || n.usedTermTwice(m.standing):
 		n.refuse(p, m)
 	case m.kind == kindAsk:
 		n.meet(p, m)
@@ -263,7 +263,7 @@ func (n *Node) standing() standing {
 		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
 		leader: n.role == raft.StateLeader, settled: n.recovery.settled, intact: n.intact(),
 		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
-		listed: n.listing.named(), ticket: n.listing.latest().Ticket,
+		durableSum: n.sumOf(n.durable), listed: n.listing.named(), ticket: n.listing.latest().Ticket,
 	}
 }
 
