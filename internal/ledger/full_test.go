@@ -161,3 +161,25 @@ func testAReplicaThatCannotWriteToItsCredentialsSaysSo(t *testing.T) {
 	awaitProblem(cluster, n, "the credentials folder must be")
 	require.NotContains(t, n.Log(), "its data folder")
 }
+
+func TestACoordinatorThatStartsBesideFullFollowersCanRead(t *testing.T) {
+	t.Parallel()
+	for name, inFlight := range map[string]bool{"a check came later": false, "a verdict was on its way": true} {
+		simtest.Run(t, name, func(t *testing.T) {
+			cluster := ledgertest.Start(t, 3)
+			c := cluster.Client()
+			saved := save(t, c, proposal(c, "north", "ann"))
+			setFree(20<<20, cluster.Followers()...)
+			if !inFlight {
+				time.Sleep(time.Second)
+			}
+			for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+				_, err = c.Save(within(t, time.Second), proposal(c, "north", "bob"))
+			}
+			_, found, err := keeping(t, cluster, vfs.NewMem()).Find(patient(t), saved.ID)
+			require.True(t, found, err)
+			_, err = c.Save(within(t, 5*time.Second), proposal(c, "north", "cy"))
+			require.Error(t, err, "the log must not grow")
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/ledger/entry"
@@ -36,6 +37,8 @@ type measurements struct {
 	heirs         []string
 	// fitSince has when each peer began to say that it is fit.
 	fitSince map[string]time.Time
+	// mostAreFull is countFull's result.
+	mostAreFull atomic.Bool
 }
 
 func (m *measurements) hear(name string, b *rpc.Announcement) {
@@ -86,6 +89,7 @@ func (e *engine) place() {
 	if e.syncs.sample(e.ticks); e.ticks%placeTicks != 0 {
 		return
 	}
+	e.countFull()
 	name, voters := e.cfg.Identity.Name, e.status.View.Voters()
 	own := placement.Replica{
 		Fit:  !e.status.Recovering && e.settling.over() && !e.full() && e.damage.problem() == "",

@@ -121,7 +121,7 @@ func (e *engine) proposeSaves(s *saveRequest) {
 	switch {
 	case len(s.undecided) == 0:
 		e.finishSave(s)
-	case e.full():
+	case e.lacksRoom():
 		s.reply(nil, errNoRoom)
 	case e.spreading():
 		s.reply(nil, errSpreading)

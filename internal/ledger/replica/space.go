@@ -1,17 +1,20 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -39,7 +42,25 @@ var (
 	errNoRoom = fmt.Errorf("%w: the ledger takes no writes", rpc.ErrElsewhere)
 )
 
+var tellingFull = version.Since(version.V3, "starting a coordinator while most replicas' disks are full")
+
 func (r *Replica) full() bool { return r.free.Load() < reserve }
+
+// lacksRoom reports whether a leader must add no verdict or change to its log: its own disk is full, or too many others are.
+// An entry that they refuse holds up all later ones, and a coordinator that starts reads nothing until it has committed one.
+func (e *engine) lacksRoom() bool { return e.full() || e.measured.mostAreFull.Load() }
+
+// countFull notes whether the voters that say that they are full leave no majority.
+func (e *engine) countFull() {
+	m, view := &e.measured, e.status.View
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	withRoom := slices.DeleteFunc(view.Voters(), func(name string) bool {
+		b := m.announcements[name].value
+		return b != nil && b.Full || name == e.cfg.Identity.Name && e.full()
+	})
+	m.mostAreFull.Store(len(withRoom) < view.Quorum() && view.Version > 0)
+}
 
 // measureSpace notes the free space, and makes that ballast or, if it may, gives it up.
 func (r *Replica) measureSpace(ballast string, mayGiveUp bool) {
@@ -105,6 +126,8 @@ func (e *engine) othersHaveRoom() bool {
 type intake struct {
 	term  uint64
 	bytes int
+	// refusedAt is when it first had no room for some.
+	refusedAt time.Time
 }
 
 // receive gives the node a message, unless there is no room for its entries. Raft sends them again.
@@ -114,8 +137,11 @@ func (e *engine) receive(from string, m consensus.Message) {
 	}
 	size := m.PayloadBytes()
 	if free := e.free.Load(); size > 0 && free < reserve {
-		fits := free >= leastFree || m.Inherited() && uint64(e.intake.bytes+size) <= free/2
+		// What the leader still sends once it must know that most disks are full was in its log before.
+		overdue := !e.intake.refusedAt.IsZero() && time.Since(e.intake.refusedAt) > stallTime && e.measured.mostAreFull.Load()
+		fits := free >= leastFree || (m.Inherited() || overdue) && uint64(e.intake.bytes+size) <= free/2
 		if !fits || e.intake.bytes > catchUpBytes {
+			e.intake.refusedAt = cmp.Or(e.intake.refusedAt, time.Now())
 			return
 		}
 	}

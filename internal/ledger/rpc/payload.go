@@ -31,6 +31,8 @@ type Announcement struct {
 	Measured            placement.Replica
 	// Heirs are the replicas that could lead, the best first, as a leader ranks them.
 	Heirs []string
+	// Full says that its disk is. It is sent only if it is set, which needs cluster version 3.
+	Full bool
 }
 
 // Encode returns the announcement's payload.
@@ -40,7 +42,11 @@ func (b Announcement) Encode() []byte {
 		numbers = codec.AppendBool(numbers, flag)
 	}
 	numbers = appendRoundTrips(codec.AppendUvarints(numbers, uint64(b.Measured.Sync)), b.Measured.RoundTrips)
-	return entry.AppendMarks(b.Digest.Append(b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string]))), b.Lacks)
+	payload := entry.AppendMarks(b.Digest.Append(b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string]))), b.Lacks)
+	if b.Full {
+		payload = codec.AppendBool(payload, true)
+	}
+	return payload
 }
 
 // DecodeAnnouncement reads what Encode wrote.
@@ -54,6 +60,7 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 		Heirs:    codec.List(&r, func() string { return string(r.Bytes()) }), View: entry.ReadView(&r), Digest: entry.ReadDigest(&r),
 		Lacks: entry.ReadMarks(&r),
 	}
+	b.Full = r.Len() > 0 && r.Bool()
 	return b, r.Close()
 }
 
