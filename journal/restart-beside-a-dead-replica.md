@@ -3,6 +3,8 @@
 A majority now goes on beside an absent replica, once the coordinators prove that it holds all that they returned. The design was first chosen in [a model](../lab/check/recovery/README.md), and then
 [simplified as it was built](#what-was-built). The model also found [a bug](bugs/answer-from-before-a-commit.md) in the old rules, which are called "today" below, and testing that fix found [another](bugs/emptied-folder-forgets-its-term.md).
 
+This is the design of release 0.6.0, which was unsound. [A proof that binds](binding-proof.md) has what changed.
+
 ## The problem
 
 A replica that starts cannot tell whether its machine was put back. So it waits for a leader with a majority that leaves it out, or for every other voter.

@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,10 +18,11 @@ import (
 	"regioncheck/internal/worker/admin"
 )
 
-// copyMachine copies a stopped replica's folders, and returns the function that puts them back.
+// copyMachine copies a stopped node's folders, and returns the function that puts them back.
 func (c *cluster) copyMachine(name string) (putBack func()) {
 	kept, folders := c.t.TempDir(), map[string]string{"data": c.data(name), "credentials": c.Credentials(name)}
 	for part, folder := range folders {
+		require.NoError(c.t, os.MkdirAll(folder, 0o700)) // A verifier has no data.
 		require.NoError(c.t, os.CopyFS(filepath.Join(kept, part), os.DirFS(folder)))
 	}
 	return func() {
@@ -148,5 +152,45 @@ func TestASpareTakesThePlaceOfADeadReplicaOfItsZone(t *testing.T) {
 		require.True(t, c.checkInFails(old))
 		c.stop("l1")
 		c.await("tenants", "add", "later")
+	})
+}
+
+// deniesAVerdictAfterARollback puts the ledger back while all who know of a verdict are out of reach. The unaware verifiers
+// are put back too, and one coordinator was off. It reports whether that coordinator then serves a log without it.
+func deniesAVerdictAfterARollback(t *testing.T, unaware, aware []string) bool {
+	t.Helper()
+	c := start(t, 1, 2, 5)
+	c.confirm()
+	time.Sleep(2 * time.Second)
+	var putBacks []func()
+	for _, name := range append(unaware, "l1") {
+		c.stop(name)
+		putBacks = append(putBacks, c.copyMachine(name))
+		c.run(name)
+	}
+	c.stop("c1")
+	_, verdict := c.confirm()
+	for _, name := range slices.Concat(aware, unaware, []string{"c2", "l1"}) {
+		c.stop(name)
+	}
+	for _, putBack := range putBacks {
+		putBack()
+	}
+	for _, name := range append(unaware, "l1", "c1") {
+		c.run(name)
+	}
+	time.Sleep(10 * time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := c.client(c.tenantKey).Verdict(ctx, verdict.Challenge)
+	require.Error(t, err)
+	problem, answered := errors.AsType[*api.Problem](err)
+	return answered && !problem.Temporary()
+}
+
+func TestAFewVerifiersAreNoWitnessAgainstARollback(t *testing.T) {
+	t.Parallel()
+	simtest.Run(t, "in fake time", func(t *testing.T) {
+		require.False(t, deniesAVerdictAfterARollback(t, []string{"v1", "v2"}, []string{"v3", "v4", "v5"}))
 	})
 }

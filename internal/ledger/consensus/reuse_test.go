@@ -52,7 +52,8 @@ func TestLogsThatEndInOtherEntriesOfOneTermNeverMeet(t *testing.T) {
 			if differs && i == 0 {
 				command.TimeMs++
 			}
-			each.disk.entries = append(each.disk.clone().entries, &raftpb.Entry{Term: &last.Term, Index: new(last.Index + 1), Data: command.Append(nil)})
+			each.disk = each.disk.clone()
+			each.disk.entries = append(each.disk.entries, &raftpb.Entry{Term: &last.Term, Index: new(last.Index + 1), Data: command.Append(nil)})
 		}
 		s.revive()
 		s.run(200)

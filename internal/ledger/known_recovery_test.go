@@ -1,0 +1,103 @@
+//go:build known
+
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
+)
+
+func TestKnownARestartBesideADeadReplicaNeedsEveryCoordinatorsProcess(t *testing.T) {
+	for name, restarts := range map[string]bool{"a coordinator is dead": false, "a coordinator restarts too": true} {
+		simtest.Run(t, name, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			cluster, coordinator := startListed(t, version.Newest, disk)
+			followers := cluster.Followers()
+			coordinator.Close()
+			ledgertest.PowerCut(100, followers...)
+			if restarts {
+				keeping(t, cluster, disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			followers[0].Start()
+			time.Sleep(10 * time.Second)
+			knowntest.Fails(t, "restart-needs-running-coordinators", func(t require.TestingT) { require.NoError(t, followers[0].Ready()) })
+		})
+	}
+}
+
+func TestKnownAWorkerThatReadAGivenUpEntryStopsTheLedger(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+		worker := cluster.Client()
+		leader, followers := cluster.Roles()
+		putBack := copyMachines(followers[0])
+		followers[1].Kill()
+		save(t, worker, proposal(worker, "north", "never returned"))
+		leader.Kill()
+		worker.Close() // It stalls, and wakes below with what it knew.
+		putBack()
+		followers[1].Start()
+		_, err := coordinator.Head(patient(t), "north")
+		require.NoError(t, err)
+		woken := cluster.NewClient(identity.Coordinator)
+		woken.TakeMemoryOf(worker)
+		_, err = woken.Head(within(t, 2*time.Second), "north")
+		require.Error(t, err)
+		_, err = coordinator.Head(within(t, 5*time.Second), "north")
+		knowntest.Fails(t, "stalled-worker-stops-ledger", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.Client()
+		save(t, c, proposal(c, "north", "ann"))
+		leader, followers := cluster.Roles()
+		putBack, stranded := copyMachines(followers...), proposal(c, "north", "bob")
+		for _, n := range followers {
+			leader.Part(n, true)
+		}
+		cutOff := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "client"), []string{leader.Addr})
+		_, err := cutOff.Save(within(t, 100*time.Millisecond), stranded)
+		require.Error(t, err)
+		cutOff.Close()
+		leader.Kill()
+		other := save(t, c, proposal(c, "north", "cy"))
+		first := save(t, c, stranded)
+		c.Close()
+		putBack()
+		for _, n := range followers {
+			leader.Part(n, false)
+		}
+		leader.Start()
+		second, found, err := cluster.NewClient(identity.Coordinator).Find(patient(t), stranded.ID)
+		require.NoError(t, err)
+		knowntest.Fails(t, "k4-stranded-entry", func(t require.TestingT) { require.False(t, found && second.Seq != first.Seq, "it has two verdicts") })
+		knowntest.Fails(t, "number-used-twice", func(t require.TestingT) { require.NotEqual(t, other.Seq, second.Seq) })
+	})
+}
+
+func TestKnownACopiedMajorityIsASecondLedger(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 1)
+		twin := cluster.Twin(cluster.Nodes[0])
+		saved := save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
+		cluster.Nodes[0].Freeze() // out of the second coordinator's reach
+		twin.Start()
+		beside := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{twin.Addr})
+		defer beside.Close()
+		_, found, err := beside.Find(patient(t), saved.ID)
+		knowntest.Fails(t, "k4-copied-majority", func(t require.TestingT) { require.True(t, found || err != nil, "it denies a returned verdict") })
+	})
+}

@@ -1,0 +1,81 @@
+package ledger_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/ledgertest"
+)
+
+// startListed starts three replicas whose log lists one coordinator, which keeps its marks on the given disk.
+func startListed(t *testing.T, active version.Cluster, disk vfs.FS) (*ledgertest.Cluster, *ledger.Client) {
+	t.Helper()
+	cluster := ledgertest.NewAt(t, 3, active)
+	for _, n := range cluster.Nodes {
+		n.Coordinators = []string{"client"}
+		n.Start()
+	}
+	cluster.AwaitReady()
+	coordinator := keeping(t, cluster, disk)
+	save(t, coordinator, proposal(cluster.Client(), "north", "ann"))
+	time.Sleep(time.Second + time.Millisecond)
+	return cluster, coordinator
+}
+
+// resumesBesideTheDead kills one follower and restarts the other. It reports whether that one recovers.
+func resumesBesideTheDead(cluster *ledgertest.Cluster) bool {
+	followers := cluster.Followers()
+	ledgertest.PowerCut(100, followers...)
+	followers[0].Start()
+	time.Sleep(10 * time.Second)
+	return followers[0].Ready() == nil
+}
+
+func TestAProofNeedsTheClusterVersionThatMakesItBind(t *testing.T) {
+	t.Parallel()
+	for name, active := range map[string]version.Cluster{"version 2": version.V2, "version 3": version.V3} {
+		simtest.Run(t, name, func(t *testing.T) {
+			cluster, _ := startListed(t, active, vfs.NewMem())
+			require.Equal(t, active == version.V3, resumesBesideTheDead(cluster))
+		})
+	}
+}
+
+func TestACoordinatorWhoseDiskHasFailedStillPromises(t *testing.T) {
+	simtest.Test(t, testACoordinatorWhoseDiskHasFailedStillPromises)
+}
+
+func testACoordinatorWhoseDiskHasFailedStillPromises(t *testing.T) {
+	disk := &sickDisk{MemFS: vfs.NewMem()}
+	cluster, _ := startListed(t, version.Newest, disk.fs())
+	disk.fault.Store(new(func() error { return syscall.EIO }))
+	require.True(t, resumesBesideTheDead(cluster))
+}
+
+func TestACoordinatorThatHearsTheAbsentReplicaLeadGivesNoProof(t *testing.T) {
+	simtest.Test(t, testACoordinatorThatHearsTheAbsentReplicaLeadGivesNoProof)
+}
+
+func testACoordinatorThatHearsTheAbsentReplicaLeadGivesNoProof(t *testing.T) {
+	cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+	leader, followers := cluster.Roles()
+	original, beside := followers[0], followers[1]
+	twin := cluster.Twin(original)
+	leader.Part(twin, true)
+	leader.Part(beside, true)
+	original.Part(beside, true)
+	original.GiveAddress(twin, beside)
+	coordinator.Tell([]string{twin.Addr})
+	twin.Start()
+	time.Sleep(10 * time.Second)
+	require.NotContains(t, twin.Log(), "going on without")
+	require.NotContains(t, original.Log(), "runs twice")
+	save(t, coordinator, proposal(coordinator, "north", "bob"))
+}

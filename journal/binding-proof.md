@@ -1,0 +1,50 @@
+# A proof that binds
+
+Release 0.6.0 let a majority [restart beside an absent replica](restart-beside-a-dead-replica.md) on the coordinators' word. Its model had no copies of running machines, no forces and no changes of members, and testers (models) broke it with each.
+Those faults went into the seeded simulation first, where all failed on the old rules. The model got copies and forces after the fix, and finds the same faults in the old design. It still has no changes of members.
+
+## What was wrong, and the rule now
+
+| The old proof assumed | The rule now |
+|---|---|
+| A replica's earlier run has ended, so any later commit is safe | A promise leaves a fence: the generations of the runs that it vouches for. The barrier comes down only through a leader whose majority knows that fence |
+| A coordinator's disk says what it has returned | The log lists processes, and only the listed process can promise |
+| A coordinator that is off the list returns nothing | It can serve a later history, whose list begins afresh. So every enrolled coordinator stays listed |
+| What a replica has applied stays committed | A replica forgets a change of members that a proof gave up, and does not wait for a peer that a proof has shut out |
+| One verifier shows that the ledger is current | A starting coordinator needs half of them, and one that promises needs more than half |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Remove the proof, and wait as 0.5.1 did | Simplest, but any restart beside a dead replica stops all checks. Kept for cluster version 2, whose messages cannot carry a fence |
+| Refuse terms before the ticket | The old side can reach a later term too. Not built |
+| Have only the leader take the fence | Its follower can then elect the earlier run, and both sides have the coordinator's mark. So a majority must know it |
+| Let a restarted process promise, if the kernel's boot id is the same | That shows that the earlier process has ended, but not that its folder is current. Not built |
+| Have every new process be vouched for by a running one | Sound without verifiers. But beside a dead replica, a reboot of the only coordinator would stop all checks. Not built |
+| Drop silent coordinators, and have a new history reach most verifiers first | A recovery must be able to serve before its verifiers are back. Not built |
+
+## Cost
+
+Beside an absent replica, a restart of another now waits for that replica or a force in these cases, where 0.6.0 went on:
+
+- after a power cut, or any restart of a coordinator while the ledger is stopped;
+- while an enrolled coordinator is dead, however long it has been;
+- while half of the verifiers are out of a coordinator's reach;
+- until the upgrade to cluster version 3 is finished.
+
+Each of the first two looks, to every node that runs, just like a fault that lost verdicts: see [the open bug](bugs/restart-needs-running-coordinators.md).
+Each start of a coordinator writes one more entry. In return, a coordinator that was away serves at once, even beside a dead replica.
+
+## What is left
+
+The verifiers' part is not in the model, and is not exact. Their marks are up to a second old. So if a replica and a coordinator both run twice, the coordinator's copy starts beside the replica's original,
+and most verifiers change sides within that second, both sides can return verdicts. They can too if the copy takes a coordinator for its witness that cannot reach the original's side.
+A coordinator whose disk is lost just after its promise is like such a copy.
+
+A ledger that `recover` makes can have new coordinators, which the old ledger's proof does not ask.
+
+## Wrong guesses
+
+- That the simulation had found a loss beside changes of members. Two of three disks had been lost, since its bound did not count a spare's.
+- That a replica which a proof has shut out needs only an operator. If others restart meanwhile, they waited for it for ever. The simulation found that.

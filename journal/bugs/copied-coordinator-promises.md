@@ -1,0 +1,13 @@
+# A copied coordinator promised for the original, and the ledger stayed stopped
+
+**Found by** an independent tester (a model), on a cluster.
+
+**How it showed.** One replica was put back and one was cut off with a coordinator. An old copy of that coordinator let the rest go on. Verifiers' marks then stopped them as rolled back, for good.
+
+**Cause.** A promise from disk counted.
+
+**Fix.** The log lists each coordinator's process, and only that process can promise.
+
+**Cost.** See [A proof that binds](../binding-proof.md).
+
+**Test.** `TestACopyOfACoordinatorCannotPromiseForTheOriginal`.

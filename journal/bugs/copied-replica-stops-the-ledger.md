@@ -1,0 +1,13 @@
+# A copied replica left the ledger stopped as rolled back
+
+**Found by** an independent tester (a model), on a cluster.
+
+**How it showed.** A copy of one replica started where it could not reach the leader, though the coordinators could. Both sides committed, and no check worked even after the copy was stopped.
+
+**Cause.** Coordinators gave the copy a proof, and went on with the old leader.
+
+**Fix.** A coordinator promises nothing while a replica that is said to be absent tells it of a leader. If it does promise, [the fence](copied-replica-two-verdicts.md) ends that leader's majority.
+
+**Cost.** A proof can wait up to a second longer for a leader that has just frozen.
+
+**Test.** `TestACoordinatorThatHearsTheAbsentReplicaLeadGivesNoProof`.

@@ -1,0 +1,13 @@
+# One copied replica of five gave a challenge two verdicts
+
+**Found by** an independent tester (a model), on a cluster.
+
+**How it showed.** As [with three](copied-replica-two-verdicts.md), with two more replicas on each side.
+
+**Cause.** The same.
+
+**Fix.** A promise now leaves the generations of the runs that it vouches for, and the coordinator serves again only through a leader whose majority has dropped all earlier runs.
+
+**Cost.** See [A proof that binds](../binding-proof.md).
+
+**Test.** `TestRandomTwinsBesideAProof`, and `TestABarrierComesDownOnlyOnceAMajorityKnowsItsFence`.

@@ -1,0 +1,13 @@
+# Removed replicas' old disks made a second ledger
+
+**Found by** its author, by reading, and shown on a cluster by an independent tester (a model).
+
+**How it showed.** All three replicas had been replaced and revoked. Their snapshots were started in a partition with a coordinator and a verifier that had been off since before, and returned verdicts.
+
+**Cause.** One verifier counted as a witness.
+
+**Fix.** A coordinator that starts, or that has lost the ledger, needs half of the verifiers or another coordinator. One verifier is enough only just after a force or a restore. [The same limit](k2-witnesses-unreachable.md) stays open.
+
+**Cost.** As there.
+
+**Test.** `TestAFewVerifiersAreNoWitnessAgainstARollback`.

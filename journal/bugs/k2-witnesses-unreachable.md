@@ -1,0 +1,15 @@
+# One stale verifier vouched for a ledger that had been put back
+
+**Found by** its author, by reading, and shown on a cluster by an independent tester (a model).
+
+**How it showed.** Most replicas were put back while the serving coordinator and four of five verifiers were cut off. A coordinator and a verifier that had been off served the old log.
+
+**Cause.** One verifier counted as a witness.
+
+**Fix.** A coordinator that starts, or that has lost the ledger, needs half of the verifiers or another coordinator. One verifier is enough only just after a force or a restore.
+
+**Open:** the same happens if half of the verifiers know no better. The nodes that run then hold just what they would after a plain power cut in which the others died. To wait for those would stop every such restart.
+
+**Cost.** With most verifiers and every other coordinator down, a coordinator needs `--without-witness` to start.
+
+**Test.** `TestAFewVerifiersAreNoWitnessAgainstARollback`. `TestKnownARollbackPassesIfMostVerifiersKnowNoBetter` is expected to fail.

@@ -1,0 +1,11 @@
+# Copies of most replicas are a second ledger
+
+**Found by** its author, by reading, and shown on a cluster by an independent tester (a model).
+
+**How it showed.** Two of three replicas ran twice, a partition moved, and one challenge got two verdicts.
+
+**Cause.** The copies and the third replica hear every voter, so they need no proof. The originals are a majority too.
+
+**Open.** The tester's script now holds, since coordinators that reach the copies as they start take up a fence. One that stays with the originals does not. The copies' side then looks like a restart of two replicas beside a dead coordinator, and the other like one dead replica and one dead coordinator. Both must serve. A cure would have each coordinator stop whenever it loses most verifiers, by a lease, which was not built.
+
+**Test.** `TestKnownACopiedMajorityIsASecondLedger` is expected to fail.
