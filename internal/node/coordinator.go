@@ -22,6 +22,7 @@ import (
 	"regioncheck/internal/coordinator/console"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/coordinator/slowclocks"
 	"regioncheck/internal/coordinator/spread"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
@@ -118,6 +119,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, func(ctx context.Context) {
 		survey.Run(ctx, survey.Config{Catalog: p.catalog, Roster: p.roster, NowMs: p.ledger.NowMs, Log: n.Log})
 	})()
+	defer background(ctx, func(ctx context.Context) { slowclocks.Keep(ctx, p.catalog, p.roster, n.Log) })()
 	p.reach = reach.New(reach.Config{Identity: n.id, Catalog: p.catalog, Roster: p.roster, SourceIP: n.SourceIP, Log: n.Log})
 	defer background(ctx, p.reach.Run)()
 
@@ -270,6 +272,7 @@ func (n *node) readCatalog(ctx context.Context, p *parts) error {
 
 // apply hands a snapshot's keys and nodes to the parts that do not read the catalog.
 func (p *parts) apply(snapshot *catalog.Snapshot) error {
+	p.roster.Heed(slowclocks.Of(snapshot)) // first, since verdicts are judged as of the revision that the keys have reached
 	if err := p.setKeys(snapshot); err != nil {
 		return err
 	}

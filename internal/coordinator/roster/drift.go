@@ -42,7 +42,8 @@ type gauge struct {
 	least, previous sample // of this window, and of the last that had a beat
 	// trip and previousTrip are the least times that the verifier took to answer a call in those windows, or 0.
 	trip, previousTrip time.Duration
-	rises, steadies    int // in a row
+	rate               float64 // of its last step
+	rises, steadies    int     // in a row
 	slow               bool
 	// While it is slow, credit is how far the lag has lately stayed under the limit, and doubt is how much of that noise could explain.
 	credit, doubt float64
@@ -81,6 +82,8 @@ func (gs *gauges) slow() bool {
 type step struct {
 	member     *Member
 	took, rise float64
+	// lastRate is the rise of the step before, as a share of its time.
+	lastRate float64
 	// called says that it answered calls in both windows, and tripRise is how much longer that now takes.
 	called   bool
 	tripRise float64
@@ -94,10 +97,11 @@ func (g *gauge) endWindow(m *Member) (step, bool) {
 	}
 	s := step{
 		member: m, took: float64(least.at - previous.at), rise: float64(least.lag - previous.lag),
-		called: g.trip != 0 && g.previousTrip != 0, tripRise: float64(g.trip - g.previousTrip),
+		called: g.trip != 0 && g.previousTrip != 0, tripRise: float64(g.trip - g.previousTrip), lastRate: g.rate,
 	}
 	g.least, g.previous = sample{}, least
 	g.trip, g.previousTrip = 0, g.trip
+	g.rate = s.rise / max(s.took, 1)
 	return s, previous.at != 0 && least.at > previous.at
 }
 
@@ -121,6 +125,9 @@ func (g *gauge) count(rise, limit, noise float64) {
 
 // compareClocks ends the windows that are due. The caller holds r.mu.
 func (r *Roster) compareClocks(now time.Duration) {
+	if now >= r.windowEnds[0] || r.call != nil { // What was lost during a stall must count before the roster is ready.
+		r.weighLosses()
+	}
 	for i, s := range scales {
 		if now >= r.windowEnds[i] {
 			r.windowEnds[i] = now + s.window
@@ -138,13 +145,30 @@ func (r *Roster) endWindows(i int) {
 	}
 	sample := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return !s.member.sentinel })
 	drift := median(sample, func(s step) float64 { return s.rise / s.took })
-	noise := aboveNoise * median(sample, func(s step) float64 { return math.Abs(s.rise - drift*s.took) })
+	noise := aboveNoise * median(sample, unsteadiness(i, drift))
 	window, limit := float64(scales[i].window), float64(scales[i].rise)
 	for _, s := range steps {
-		s.member.gauges[i].count(s.rise-drift*s.took, limit*max(1, s.took/window), noise)
-		r.noteClock(s.member, s.rise/s.took-drift)
+		gauge, reference := &s.member.gauges[i], drift
+		if gauge.slow && drift*window > limit { // The median may be of slow clocks, and those clear nobody.
+			reference = 0
+		}
+		gauge.count(s.rise-reference*s.took, limit*max(1, s.took/window), noise)
+		r.noteClock(s.member, "loses_percent", 100*(s.rise/s.took-drift))
 	}
 	r.compareFleet(i, sample)
+}
+
+// unsteadiness measures a step's noise by how far it is from the fleet's drift. Clocks that are slow by different amounts
+// are far from that too, but each is true to its own last step. That counts only in the longest windows, which no queue
+// grows evenly through.
+func unsteadiness(scale int, drift float64) func(step) float64 {
+	return func(s step) float64 {
+		apart := math.Abs(s.rise - drift*s.took)
+		if scale == len(scales)-1 && s.lastRate > fairLoss {
+			return min(apart, math.Abs(s.rise-s.lastRate*s.took))
+		}
+		return apart
+	}
 }
 
 // median includes the coordinator's own clock, as a zero, and gives it the last word in a tie.
@@ -157,14 +181,14 @@ func median(steps []step, of func(step) float64) float64 {
 	return max(values[(len(values)-1)/2], min(0, values[len(values)/2]))
 }
 
-// noteClock publishes a change in what the member's gauges say.
-func (r *Roster) noteClock(m *Member, loses float64) {
-	slow := m.gauges.slow()
+// noteClock publishes a change in what is known of the member's clock.
+func (r *Roster) noteClock(m *Member, detail string, value any) {
+	slow := m.slow()
 	if slow == m.view.Load().slow {
 		return
 	}
 	if slow {
-		r.cfg.Log.Error("verifier is set aside, since its clock runs slow; check its clock source", "verifier", m.name, "loses_percent", 100*loses)
+		r.cfg.Log.Error("verifier is set aside, since its clock runs slow; check its clock source", "verifier", m.name, detail, value)
 	} else {
 		r.cfg.Log.Info("verifier's clock keeps time again", "verifier", m.name)
 	}

@@ -23,6 +23,8 @@ type fleetClock struct {
 	// These are guarded by roster.mu. A median that gains only lengthens round trips, so gaining is only logged.
 	losing  gauges
 	gaining gauge
+	// proven says that most brackets are losing, and accused that another coordinator's are and this one cannot yet tell.
+	proven, accused bool
 	// callUntil is when it stops calling, on the roster's clock.
 	callUntil time.Duration
 
@@ -47,7 +49,7 @@ func (r *Roster) compareFleet(i int, steps []step) {
 	}
 	f, window, limit := &r.fleetClock, float64(scales[i].window), float64(scales[i].rise)
 	drift := mostReach(steps, func(s step) float64 { return s.rise / s.took })
-	noise := aboveNoise * mostReach(steps, func(s step) float64 { return math.Abs(s.rise - drift*s.took) })
+	noise := aboveNoise * mostReach(steps, unsteadiness(i, drift))
 	called := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return !s.called })
 	queued := max(0, median(called, func(s step) float64 { return s.tripRise / s.took }))
 	// A slow clock never makes up what it has lost, so a fall in the lag is no sign that its steadiness is only noise.
@@ -88,10 +90,10 @@ func (r *Roster) adoptDoubt() {
 	r.noteFleetClock("found", "before this start")
 }
 
-// noteFleetClock publishes a change in what the gauges say.
+// noteFleetClock publishes a change in what is known of most clocks.
 func (r *Roster) noteFleetClock(details ...any) {
 	f := &r.fleetClock
-	switch losing, doubted := f.losing.slow(), f.doubtedUntil.Load() == never; {
+	switch losing, doubted := f.losing.slow() || f.proven || f.accused, f.doubtedUntil.Load() == never; {
 	case losing && !doubted:
 		f.doubtedUntil.Store(never)
 		r.cfg.Log.Error("refusing checks, since "+ErrClocks.Error(), details...)

@@ -81,7 +81,7 @@ func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
 
 func (r *rig) blameClock(f *fake, slow bool) {
 	f.gauges[0].slow = slow
-	r.noteClock(f.Member, 0)
+	r.noteClock(f.Member, "loses_percent", 0)
 	r.notesDue = 0
 	r.writeNotes(r.clock)
 }

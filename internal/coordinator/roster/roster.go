@@ -98,6 +98,7 @@ type Roster struct {
 	expecting, hasListened, learnt bool
 	wasReady                       bool
 	told                           map[string]told // by coordinator
+	heeded                         Losses
 	notesDue                       time.Duration
 }
 

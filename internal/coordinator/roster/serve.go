@@ -179,6 +179,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		v, m.aliveAt = view{Status: b.Status, issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
 		v.adopt(m.hearsay.finding)
 		m.gauges.restart()
+		m.bracket.restart()
 		m.lag, m.gap = lag{}, gap{}
 		if !r.wasReady { // The time before a start is a gap too.
 			v.missed, r.ask = true, nil
@@ -209,10 +210,13 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.ranAtBeat = r.ran
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
+	sinceCall := time.Duration(never)
 	if called > m.lag.round {
+		sinceCall = (now - called) * 9 / 8 // A round is on the monotonic clock, which a time daemon may slow by a tenth.
 		m.gauges.hearAnswer(now - called)
 		m.trips.add(now-called, now)
 	}
+	m.bracket.hear(heardAt, b.Clock, sinceCall, m.Lag())
 	m.lag.answer(called, now)
 	if !v.present && called > m.aliveAt && now-called <= r.answerWithin {
 		r.welcome(m, &v)
@@ -226,7 +230,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	case s.round == 0 || called == s.round && (!v.present || r.call != nil && called < r.graceBegan):
 		m.lag.call(now)
 		r.callOn(s, now)
-	case b.Clock >= s.callDue && m.trips.wanted(now, b.Resting):
+	case b.Clock >= s.callDue && (m.trips.wanted(now, b.Resting) || m.bracket.suspect):
 		r.callOn(s, now)
 	case b.Clock >= s.callDue:
 		r.callOn(s, s.round)

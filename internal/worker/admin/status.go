@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -152,10 +153,14 @@ func (s *service) verifiersAt(snapshot *catalog.Snapshot) *view {
 			v.serving = append(v.serving, record)
 		}
 		heard, up := s.Roster.Member(name).Status()
+		note := verifier.Note
+		if s.Roster.Member(name).SlowClock() {
+			note = strings.TrimSuffix("its clock runs slow; "+note, "; ")
+		}
 		v.Verifiers = append(v.Verifiers, api.VerifierStatus{
 			Name: name, Address: verifier.UDP, Metro: listing.Metro, Position: listing.Position, Up: live != standing.Down,
 			InService: state == standing.InService, Problems: routes.Problems(), Run: strconv.FormatUint(heard.Run, 16),
-			Standing: string(verifier.Standing), Note: verifier.Note, Draining: verifier.Draining, Busy: busy, Unstamped: up && heard.Unstamped,
+			Standing: string(verifier.Standing), Note: note, Draining: verifier.Draining, Busy: busy, Unstamped: up && heard.Unstamped,
 		})
 	}
 	return v
@@ -165,7 +170,7 @@ func (s *service) verifiersAt(snapshot *catalog.Snapshot) *view {
 type health struct {
 	api.CoordinatorStatus
 	Heard enrol.Heard `json:"heard"`
-	// Up names the verifiers whose heartbeats it hears.
+	// Up names the verifiers that are up in its own status.
 	Up []string `json:"up"`
 	// Unreached names the replicas to which it has no link.
 	Unreached []string `json:"unreached,omitempty"`
@@ -188,9 +193,9 @@ func (s *service) healthOf(ctx context.Context, spec api.NodeSpec) health {
 func (s *service) ownHealth() health {
 	snapshot := s.Catalog.Snapshot()
 	h := health{CoordinatorStatus: api.CoordinatorStatus{Name: s.Identity.Name, Version: version.String(), Ready: true}, Heard: s.Registry.Heard(snapshot)}
-	for name := range catalog.Verifiers.All(snapshot, "") {
-		if _, up := s.Roster.Member(name).Status(); up {
-			h.Up = append(h.Up, name)
+	for _, verifier := range s.verifiersAt(snapshot).Verifiers {
+		if verifier.Up {
+			h.Up = append(h.Up, verifier.Name)
 		}
 	}
 	for _, node := range enrol.WithRole(snapshot, identity.Ledger) {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/base/simtest"
@@ -22,11 +23,15 @@ func FollowFakeTime() {
 
 type machine struct{}
 
+// LosesPercent is how much of the fake time is lost by each raw clock that is made from now on.
+var LosesPercent atomic.Int64
+
 // Clock takes a nanosecond for each reading, since a verifier refuses a clock that stands still.
 func (machine) Clock() stamp.Clock {
-	start := time.Now()
+	start, loses := time.Now(), LosesPercent.Load()
 	return func() stamp.Reading {
-		return stamp.Reading{Before: time.Since(start), After: time.Since(start) + 1, Wall: wall()}
+		raw := time.Since(start) - time.Duration(time.Since(start).Nanoseconds()*loses/100)
+		return stamp.Reading{Before: raw, After: raw + 1, Wall: wall()}
 	}
 }
 
