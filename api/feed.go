@@ -41,4 +41,12 @@ type FeedErasure struct {
 	SubjectRef string    `json:"subject_ref"`
 	UpTo       uint64    `json:"up_to"`
 	At         time.Time `json:"at"`
+	// LostUpTo and KeptFromMs extend an erasure under a least age to verdicts that a recovery has lost, which the reader may have.
+	LostUpTo   uint64 `json:"lost_up_to,omitzero"`
+	KeptFromMs int64  `json:"kept_from_ms,omitzero"`
+}
+
+// Covers reports whether the erasure applies to its subject's verdict with that Seq and SavedMs.
+func (e *FeedErasure) Covers(seq uint64, savedMs int64) bool {
+	return seq <= e.UpTo || seq <= e.LostUpTo && savedMs < e.KeptFromMs
 }

@@ -383,7 +383,7 @@ paths:
         It is compressed if Accept-Encoding has gzip.
       security: [{apiKey: [feed]}]
       parameters:
-        - {name: cursor, in: query, schema: {type: string}, description: An earlier page's. Without it the feed starts at the first verdict.}
+        - {name: cursor, in: query, schema: {type: string}, description: An earlier page's. Another feed's is refused. Without it the feed starts at the first verdict and the first erasure.}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
         - $ref: '#/components/parameters/wait_ms'
         - $ref: '#/components/parameters/tenant'
@@ -2425,7 +2425,7 @@ components:
         from:
           description: >-
             That verdict, if its place is about as narrow as its own from, or is CONFIRMED against only a device's word.
-            Otherwise this is that verdict's from. In the feed, a key that is held to regions gets no place.
+            Otherwise this is that verdict's from. In the feed, a key that is held to regions gets no place, and a km of 0.
           $ref: '#/components/schemas/Origin'
         km: {type: number, description: The least distance between the two.}
         seconds: {type: integer, format: int64, description: The most time that can have passed.}
@@ -2572,7 +2572,9 @@ components:
         expired: {type: integer, format: int64, minimum: 0, description: The last verdict that has passed the retention period.}
         erased: {type: integer, format: int64, minimum: 0, description: The last verdict that an erasure may hide from this search.}
     FeedErasure:
-      description: Tells a reader to erase the verdicts that have this subject_ref and a seq of at most up_to.
+      description: >-
+        Tells a reader to erase the verdicts that have this subject_ref and a seq of at most up_to. It also covers those with
+        a seq of at most lost_up_to and a saved_ms below kept_from_ms.
       type: object
       required: [id, subject_ref, up_to, at]
       properties:
@@ -2580,6 +2582,8 @@ components:
         subject_ref: {type: string, description: 'A keyed hash, so it names the subject only to a reader who has had one of their verdicts.'}
         up_to: {type: integer, format: int64, minimum: 0}
         at: {type: string, format: date-time}
+        lost_up_to: {type: integer, format: int64, minimum: 0, description: 'Set under a least age, if a recovery has lost verdicts that the reader may have.'}
+        kept_from_ms: {type: integer, format: int64}
     FleetJoin:
       description: An agent's request to enrol its key. It is safe to repeat.
       type: object

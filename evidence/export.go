@@ -97,6 +97,9 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 		closing.Keys, err = e.keys(ctx, closing.Head)
 	}
 	if err == nil {
+		err = file.checkEarlierKeys(closing.Keys)
+	}
+	if err == nil {
 		if first.chainOnly() {
 			closing.Checkpoint = ""
 		}
@@ -254,11 +257,15 @@ func (e *exporter) keys(ctx context.Context, head string) ([]api.JWK, error) {
 		return nil, err
 	}
 	for _, used := range append(slices.Collect(maps.Keys(e.written)), keyID(signer)) {
-		if id, isKey := used.(keyID); isKey && !slices.ContainsFunc(set.Keys, func(k api.JWK) bool { return k.ID == string(id) }) {
+		if id, isKey := used.(keyID); isKey && !listsKey(set.Keys, string(id)) {
 			return nil, fmt.Errorf("the service no longer lists the key %.40q, which signed part of this run: try again", id)
 		}
 	}
 	return set.Keys, nil
+}
+
+func listsKey(keys []api.JWK, id string) bool {
+	return slices.ContainsFunc(keys, func(k api.JWK) bool { return k.ID == id })
 }
 
 func writeLine(file io.Writer, l line) error {

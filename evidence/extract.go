@@ -228,7 +228,7 @@ func Extract(ctx context.Context, service *client.Client, to io.Writer, options 
 	return done, writeLine(to, line{End: &last})
 }
 
-// stillInLog fails if the log has lost an earlier head's verdict, since the proofs that were read meanwhile are then of another tree.
+// stillInLog fails if the log has lost an earlier head's verdict, since what was read meanwhile may then be of another log.
 func stillInLog(ctx context.Context, service *client.Client, earlier *api.Head) error {
 	now, err := patiently(ctx, service.Head)
 	if err != nil || now.Chain == earlier.Chain || now.Expired >= earlier.Seq {

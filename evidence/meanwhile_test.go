@@ -74,6 +74,14 @@ func TestAnExtractAcrossARestoreFails(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestATableAcrossARestoreFails(t *testing.T) {
+	s := newService(t)
+	s.bet(slices.Repeat([]string{"alice"}, 10)...)
+	s.restoreAtFirstPage(5)
+	_, err := evidence.WriteCSV(t.Context(), s.client(), io.Discard, evidence.ExtractOptions{})
+	require.ErrorContains(t, err, "restored meanwhile")
+}
+
 func TestAFileHasEveryKeyThatSignedWhileItWasRead(t *testing.T) {
 	s, path := newService(t), filepath.Join(t.TempDir(), "export.jsonl")
 	_, auditKey, _ := ed25519.GenerateKey(nil)
@@ -97,6 +105,7 @@ func TestAFileHasEveryKeyThatSignedWhileItWasRead(t *testing.T) {
 
 	rotateAtFirstPage(false)
 	s.requireWhole(path)
+	redactor := keys.Active(api.KeySigning).ID
 	rotateAtFirstPage(false)
 	_, err = s.verify(s.extract(evidence.Selection{Region: "US-CO"}), evidence.VerifyOptions{})
 	require.NoError(t, err)
@@ -106,5 +115,12 @@ func TestAFileHasEveryKeyThatSignedWhileItWasRead(t *testing.T) {
 	rotateAtFirstPage(true)
 	_, err = evidence.Export(t.Context(), s.client(), path, evidence.ExportOptions{})
 	require.ErrorContains(t, err, "no longer lists")
+	require.Equal(t, whole, read(t, path))
+
+	keys = keys.Clone()
+	require.NoError(t, keys.Find(redactor).Revoke())
+	require.NoError(t, s.ring.Set(keys))
+	_, err = evidence.Export(t.Context(), s.client(), path, evidence.ExportOptions{})
+	require.ErrorContains(t, err, "export to a new file", "an earlier run's key is revoked")
 	require.Equal(t, whole, read(t, path))
 }

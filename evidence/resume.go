@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/filelock"
 )
 
@@ -18,6 +19,8 @@ type exportFile struct {
 	*os.File
 	// to takes the new lines. It is the file itself, or an addition if the file is whole.
 	to *os.File
+	// earlier is how the file ended before this run.
+	earlier tail
 }
 
 // openExport also finishes an earlier run that was stopped while it was joining its addition to the file.
@@ -26,7 +29,7 @@ func openExport(path string) (*exportFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &exportFile{file, file}
+	f := &exportFile{File: file, to: file}
 	if err = filelock.Try(file); err != nil {
 		err = fmt.Errorf("cannot lock it, so another export may be writing it: %w", err)
 	} else if err = f.join(); errors.Is(err, fs.ErrNotExist) {
@@ -52,6 +55,7 @@ func (f *exportFile) resume(first *start, asked uint64, inLog func(place) error)
 	}
 	*first = *l.Start
 	t, err := readTail(f.File, int64(len(opening)))
+	f.earlier = t
 	if err == nil && t.last.seq != 0 {
 		err = inLog(t.last)
 	}
@@ -65,6 +69,26 @@ func (f *exportFile) resume(first *start, asked uint64, inLog func(place) error)
 		t.last = place{first.After, first.Chain}
 	}
 	return t.last, cut(f.to, t.size)
+}
+
+// checkEarlierKeys fails if an earlier run wrote redactions under a key that has since been revoked, as Verify would.
+// It reads a whole file through only if one of the keys at its end has gone.
+func (f *exportFile) checkEarlierKeys(current []api.JWK) error {
+	revoked := func(key api.JWK) bool { return !listsKey(current, key.ID) }
+	if f.earlier.ended && !slices.ContainsFunc(f.earlier.keys, revoked) {
+		return nil
+	}
+	lines := bufio.NewScanner(io.NewSectionReader(f.File, 0, f.earlier.size))
+	lines.Buffer(make([]byte, 1<<20), maxLineBytes)
+	for lines.Scan() {
+		if !bytes.HasPrefix(lines.Bytes(), []byte(`{"key":`)) {
+			continue
+		}
+		if l, err := parseLine(lines.Bytes()); err == nil && l.Key != nil && revoked(*l.Key) {
+			return fmt.Errorf("%s has redactions that the key %.40q signed, which has been revoked: keep it as it is, and export to a new file", f.Name(), l.Key.ID)
+		}
+	}
+	return lines.Err()
 }
 
 // finish makes all that was written durable, and joins an addition to the file if that has its signed end.
@@ -108,8 +132,9 @@ type tail struct {
 	// last is the last whole verdict, if there is any, and size the offset at which its line ends.
 	last place
 	size int64
-	// ended says that a signed end comes after that.
+	// ended says that a signed end comes after that, with these keys.
 	ended bool
+	keys  []api.JWK
 }
 
 // readTail looks only at what follows the offset from, and at no more of that than it needs.
@@ -127,7 +152,10 @@ func readTail(file *os.File, from int64) (t tail, _ error) {
 		t.size = stat.Size()
 		for _, each := range slices.Backward(slices.Collect(bytes.Lines(text))) {
 			l, err := parseLine(each)
-			if t.ended = t.ended || err == nil && l.End != nil; err == nil && l.Verdict != nil && bytes.HasSuffix(each, []byte("\n")) {
+			if err == nil && l.End != nil {
+				t.ended, t.keys = true, l.End.Keys
+			}
+			if err == nil && l.Verdict != nil && bytes.HasSuffix(each, []byte("\n")) {
 				t.last = place{l.Verdict.Seq, l.Verdict.Chain}
 				return t, nil
 			}

@@ -33,7 +33,11 @@ func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options
 	if _, err := io.WriteString(to, "\uFEFF"+columns+"\n"); err != nil {
 		return Extracted{}, err
 	}
-	return each(ctx, head.Tenant, options.pages(ctx, service, head.Seq), options.Progress, rowsOf, csv.NewWriter(to).WriteAll)
+	done, err := each(ctx, head.Tenant, options.pages(ctx, service, head.Seq), options.Progress, rowsOf, csv.NewWriter(to).WriteAll)
+	if err != nil {
+		return done, err
+	}
+	return done, stillInLog(ctx, service, head)
 }
 
 func rowsOf(_ context.Context, records []api.Record) ([][]string, error) {

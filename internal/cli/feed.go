@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"strings"
 	"time"
 
@@ -39,6 +38,11 @@ a crash a page may come twice, but none is lost. With no COMMAND the lines are p
 			if len(sink) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return errors.New("put -- before the command that takes the lines")
 			}
+			lock, err := lockFeed(cmd, cursorFile+".lock")
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
 			cursor, err := os.ReadFile(cursorFile)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
@@ -50,7 +54,7 @@ a crash a page may come twice, but none is lost. With no COMMAND the lines are p
 				defer close(pages)
 				return fetchFeed(ctx, service, strings.TrimSpace(string(cursor)), follow, pages)
 			})
-			both.Go(func() error { return deliverFeed(cmd, pages, sink, cursorFile) })
+			both.Go(func() error { return deliverFeed(cmd, pages, feedSink{sink, lock}, cursorFile) })
 			if err := both.Wait(); !follow || cmd.Context().Err() == nil {
 				return err
 			}
@@ -86,14 +90,14 @@ func fetchFeed(ctx context.Context, service *client.Client, cursor string, follo
 	}
 }
 
-func deliverFeed(cmd *cobra.Command, pages <-chan *api.FeedPage, sink []string, cursorFile string) error {
+func deliverFeed(cmd *cobra.Command, pages <-chan *api.FeedPage, sink feedSink, cursorFile string) error {
 	var lines bytes.Buffer
 	for page := range pages {
 		lines.Reset()
 		if err := encodeFeed(&lines, page); err != nil {
 			return err
 		}
-		if err := passOn(cmd, &lines, sink); err != nil {
+		if err := sink.passOn(cmd, &lines); err != nil {
 			return fmt.Errorf("a page was not passed on, and will come again: %w", err)
 		}
 		if err := keyfile.Write(cursorFile, []byte(page.Cursor+"\n")); err != nil {
@@ -114,25 +118,6 @@ func encodeFeed(lines *bytes.Buffer, page *api.FeedPage) error {
 		if err := json.MarshalEncode(encoder, &page.Verdicts[i]); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// passOn returns once the lines are as safe as it can tell: taken by the command, or synced if the output is a file.
-func passOn(cmd *cobra.Command, lines *bytes.Buffer, sink []string) error {
-	if lines.Len() == 0 {
-		return nil
-	}
-	if len(sink) > 0 {
-		child := exec.CommandContext(cmd.Context(), sink[0], sink[1:]...)
-		child.Stdin, child.Stdout, child.Stderr = lines, cmd.OutOrStdout(), cmd.ErrOrStderr()
-		return child.Run()
-	}
-	if _, err := lines.WriteTo(cmd.OutOrStdout()); err != nil {
-		return err
-	}
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		return os.Stdout.Sync()
 	}
 	return nil
 }

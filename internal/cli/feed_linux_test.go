@@ -82,7 +82,27 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	require.NoError(t, err)
 	assert.Regexp(t, `^\{"erasure":.*"subject_ref":"`+ann.SubjectRef+`","up_to":3,.*$`, run(secret, 0, "audit feed --cursor at"))
 	assert.Empty(t, run(secret, 0, "audit feed --cursor at"))
-	assert.Regexp(t, `^\{"redacted":.*\n\{.*"sub":"cy".*$`, run(secret, 0, "audit feed --cursor anew"))
+	whole := run(secret, 0, "audit feed --cursor anew")
+	assert.Regexp(t, `^\{"erasure":.*"`+ann.SubjectRef+`".*\n\{"redacted":.*\n\{.*"sub":"cy".*$`, whole, "a reader with no cursor may have had a page")
+
+	run(lab.AdminKey, 0, "tenants add rival")
+	rival := lab.As(run(lab.AdminKey, 0, "api-keys create --tenant rival --scope feed"))
+	empty, err := rival.Feed(ctx, api.FeedQuery{})
+	require.NoError(t, err)
+	assert.Equal(t, api.CodeBadRequest, refusal(regulator.Feed(ctx, api.FeedQuery{Cursor: empty.Cursor})), "another tenant's cursor")
+
+	// inShell runs a script in which feed is the command, and returns what it leaves in the file out.
+	inShell := func(script string) string {
+		command := lab.Command(lab.Env(secret))
+		command.Args = []string{"sh", "-c", `feed() { "$0" audit feed --cursor at "$@"; }; ` + script + "; cat out", command.Path}
+		command.Path, command.Dir = "/bin/sh", t.TempDir()
+		out, _ := command.Output()
+		return strings.TrimSpace(string(out))
+	}
+	assert.Equal(t, whole, inShell(`(ulimit -f 1; feed >>out); feed >>out`), "a write that fails leaves no torn line")
+	assert.Equal(t, "{torn\n"+whole, inShell(`printf {torn >out; feed >>out`), "a crash's torn line spoils no other")
+	const killed = `feed -- sh -c 'kill -KILL $PPID; sleep 1; echo first >>out'; feed -- sh -c 'echo second >>out'`
+	assert.Equal(t, "first\nsecond", inShell(killed), "a run waits for the sink of one that was killed")
 
 	var previous string
 	move := func(region string, lat float64) string {
@@ -105,7 +125,7 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	beginInDenver("US-CO-2")
 	assert.Equal(t, api.CodeForbidden, refusal(regulator.FeedVerdict(ctx, move("US-CO", 40))), "its token has a place from another region's verdict")
 	arrival := run(secret, 0, "audit feed --cursor at")
-	assert.Contains(t, arrival, `"impossible":true`)
+	assert.Regexp(t, `"km":0,"seconds":\d+,"impossible":true`, arrival)
 	assert.NotContains(t, arrival, `"lat":39.741234`)
 	beginInDenver("US-CO")
 	assert.Empty(t, refusal(regulator.FeedVerdict(ctx, move("US-CO", 40))))

@@ -19,9 +19,6 @@ func EnsureFeedSalt(tx *Tx, tenant string) {
 	}
 }
 
-// Rev is the revision of the catalog that the snapshot has reached.
-func (s *Snapshot) Rev() uint64 { return s.rev }
-
 // WrittenSince returns a tenant's entries that were written after a revision, in that order, and the revision to go on from.
 // The kind must be Audited, and its ids must begin with the tenant and a slash. It stops after about most entries.
 //

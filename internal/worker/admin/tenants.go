@@ -87,6 +87,7 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 			tenant.Closed = *settings.Closed
 		}
 		catalog.Tenants.Put(tx, name, tenant)
+		catalog.EnsureFeedSalt(tx, name) // Every backup that has the tenant's verdicts then has the salt of their subject_refs.
 		return describeTenant(name, &tenant), nil
 	})
 }

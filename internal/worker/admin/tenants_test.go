@@ -41,3 +41,10 @@ func TestNoOneSlowClockShortensTheDayBeforeARetentionPeriodApplies(t *testing.T)
 		require.WithinDuration(t, time.Now().Add(max(ledgerAhead, 0)), tenant.RetentionSet, time.Hour)
 	}
 }
+
+func TestATenantHasItsFeedsSaltFromTheStart(t *testing.T) {
+	s := &service{Config: Config{Catalog: catalog.New(catalogtest.New())}}
+	s.setTenant(t, `{}`)
+	_, exists := catalog.FeedSalts.Get(s.Catalog.Snapshot(), "north")
+	require.True(t, exists, "or a backup from before its first feed key would lack it")
+}

@@ -5,9 +5,8 @@ package audit
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -34,21 +33,6 @@ import (
 // compressed fails only for a level that does not exist.
 var compressed, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed))
 
-// A feedCursor is the last verdict that a reader has passed, and the revision of the catalog up to which it has had the erasures.
-type feedCursor struct{ seq, rev uint64 }
-
-// cursorForm begins with its version.
-const cursorForm = "1.%d.%d"
-
-func (c feedCursor) String() string { return fmt.Sprintf(cursorForm, c.seq, c.rev) }
-
-func parseCursor(text string) (c feedCursor, _ error) {
-	if _, err := fmt.Sscanf(text, cursorForm, &c.seq, &c.rev); err != nil || c.String() != text || c.seq > 1<<63 {
-		return c, errors.New("it must be the cursor of an earlier page")
-	}
-	return c, nil
-}
-
 func (s *service) parseFeedQuery(r *web.Request) (query ledger.Query, cursor feedCursor, _ error) {
 	if err := r.NeedTenant(); err != nil {
 		return query, cursor, err
@@ -58,7 +42,6 @@ func (s *service) parseFeedQuery(r *web.Request) (query ledger.Query, cursor fee
 		return query, cursor, err
 	}
 	query = ledger.Query{Tenant: r.Tenant, Limit: api.MaxFeedLimit}
-	cursor.rev = s.Catalog.Snapshot().Rev() // A new reader has nothing to erase.
 	for name, given := range values {
 		switch name {
 		case "cursor":
@@ -79,6 +62,7 @@ func (s *service) parseFeedQuery(r *web.Request) (query ledger.Query, cursor fee
 }
 
 // feed reads the erasures before the verdicts. So a verdict is either redacted already, or its erasure is in a later page.
+// A reader with no cursor gets every erasure, since it may have stored a first page and then died.
 func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 	query, cursor, err := s.parseFeedQuery(r)
 	if err != nil {
@@ -94,6 +78,12 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 		return api.Refuse(api.CodeConflict, "the tenant has no feed: create an API key for it with the scope feed")
 	}
 	refs := subjectRefs(*salt)
+	if cursor.feed != 0 && cursor.feed != refs.feed() {
+		return errForeignCursor
+	}
+	if boundCursors.On(s.Catalog.Snapshot().Version()) {
+		cursor.feed = refs.feed()
+	}
 
 	removals, rev, err := removal.Since(ctx, s.Catalog, r.Tenant, cursor.rev, query.Limit)
 	if err != nil {
@@ -102,7 +92,8 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 	if len(removals) > 0 {
 		query.Wait = 0
 	}
-	saved, err := s.tails.read(ctx, r, query, Filter{Among: r.Key.Regions})
+	cursor.rev = rev
+	saved, cursor, err := s.readFeed(ctx, r, query, cursor)
 	if err != nil {
 		return err
 	}
@@ -110,7 +101,7 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 		api.FeedPage
 		Verdicts []jsontext.Value `json:"verdicts"`
 	}{
-		api.FeedPage{Erasures: refs.erasures(removals), Cursor: feedCursor{saved.Next, rev}.String(), More: saved.More || len(removals) >= query.Limit},
+		api.FeedPage{Erasures: refs.erasures(removals), Cursor: cursor.String(), More: saved.More || len(removals) >= query.Limit},
 		make([]jsontext.Value, len(saved.Saved)),
 	}
 	if err := parallel.Try(pageCores, saved.Saved, func(i int, saved *ledger.Saved) error {
@@ -130,11 +121,33 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 	return err
 }
 
-// hideOrigin leaves out a place that comes from an earlier verdict, which may be of any region.
+// readFeed returns the verdicts after a cursor, and the cursor after them. It compares the cursor with the log last,
+// since a restore may come while it waits for a verdict.
+func (s *service) readFeed(ctx context.Context, r *web.Request, query ledger.Query, cursor feedCursor) (ledger.Page, feedCursor, error) {
+	page, err := s.tails.read(ctx, r, query, Filter{Among: r.Key.Regions})
+	if err != nil {
+		return page, cursor, err
+	}
+	var head ledger.Head
+	err = r.Aside(func() (err error) {
+		if head, err = s.Ledger.Head(ctx, r.Tenant); err == nil {
+			cursor, err = cursor.fitTo(ctx, s.Ledger, r.Tenant, head)
+		}
+		return err
+	})
+	if err != nil || cursor.seq != query.After {
+		return ledger.Page{More: true}, cursor, err
+	}
+	return page, cursor.passing(page.Next, head.Floor), nil
+}
+
+// hideOrigin leaves out a place that comes from an earlier verdict, which may be of any region. The distance goes too,
+// since three from one origin give it away.
 func hideOrigin(claims *api.Claims) {
 	if claims != nil && claims.Travel != nil {
 		from := &claims.Travel.From
 		*from = api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt}
+		claims.Travel.Km = 0
 	}
 }
 
@@ -146,11 +159,23 @@ func (salt subjectRefs) of(subjectHash [32]byte) string {
 	return hex.EncodeToString(sum[:16])
 }
 
+// feed is a number, never zero, that tells this salt from others.
+func (salt subjectRefs) feed() uint64 {
+	sum := mac.Sum(salt, []byte("cursor"))
+	return uint64(binary.BigEndian.Uint32(sum[:])) + 1
+}
+
 func (salt subjectRefs) erasures(removals []*ledger.Removal) (erasures []api.FeedErasure) {
 	for _, r := range removals {
-		if !r.Expiry() { // The reader may hold verdicts that a recovery has lost.
-			erasures = append(erasures, api.FeedErasure{ID: r.ID, SubjectRef: salt.of(r.Subject), UpTo: max(r.UpTo, r.WholeUpTo), At: time.UnixMilli(r.AtMs).UTC()})
+		if r.Expiry() {
+			continue
 		}
+		// The reader may hold verdicts that a recovery has lost.
+		erasure := api.FeedErasure{ID: r.ID, SubjectRef: salt.of(r.Subject), UpTo: max(r.UpTo, r.WholeUpTo), At: time.UnixMilli(r.AtMs).UTC()}
+		if r.LostUpTo > erasure.UpTo {
+			erasure.LostUpTo, erasure.KeptFromMs = r.LostUpTo, r.KeptFromMs
+		}
+		erasures = append(erasures, erasure)
 	}
 	return erasures
 }
