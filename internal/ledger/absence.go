@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
 
@@ -108,12 +110,13 @@ func (c *Client) Absent() bool {
 	return c.absences.held() || c.absences.underWay(time.Now())
 }
 
-// InNewHistory reports whether an operator has forced or restored the ledger since it last answered this client.
+// InNewHistory reports whether an operator has forced or restored the ledger since every mark that this client knows.
 func (c *Client) InNewHistory() bool {
-	own := c.memory.latest()
+	marks, _ := c.memory.recall()
+	latest := slices.MaxFunc(marks, entry.Mark.Compare)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.view.History.Replaces(own.History())
+	return c.view.History.Replaces(latest.History())
 }
 
 func (a *absences) held() bool { return a.vouched != a.ended }

@@ -11,7 +11,9 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
 )
 
 // startListed starts three replicas whose log lists one coordinator, which keeps its marks on the given disk.
@@ -78,4 +80,29 @@ func testACoordinatorThatHearsTheAbsentReplicaLeadGivesNoProof(t *testing.T) {
 	require.NotContains(t, twin.Log(), "going on without")
 	require.NotContains(t, original.Log(), "runs twice")
 	save(t, coordinator, proposal(coordinator, "north", "bob"))
+}
+
+func TestOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
+	simtest.Test(t, testOnlyAHistoryAfterEveryKnownMarkIsNew)
+}
+
+func testOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
+	cluster, tape := ledgertest.Start(t, 1), vfs.NewMem()
+	c, n := cluster.Client(), cluster.Nodes[0]
+	save(t, c, proposal(c, "north", "ann"))
+	before := c.Mark()
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	n.Wipe()
+	_, err = restore(t, tape, n)
+	require.NoError(t, err)
+	n.Start()
+	audit(t, c)
+
+	rebuilt := cluster.NewClient(identity.Coordinator)
+	time.Sleep(time.Second)
+	rebuilt.Require(before)
+	require.True(t, rebuilt.InNewHistory())
+	rebuilt.Require(c.Mark())
+	require.False(t, rebuilt.InNewHistory(), "a verifier's mark shows that this history has served")
 }

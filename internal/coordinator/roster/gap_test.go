@@ -146,6 +146,8 @@ func TestAStartHidesNoCutThatAnotherCoordinatorRanThrough(t *testing.T) {
 	restartCutOff := func(r *rig) {
 		r.silenceAll(true)
 		next := r.next(r.cfg.Identity)
+		next.cfg.OneWillDo = func() bool { return true }
+		next.become(r.cfg.Identity, &marks{})
 		next.book.RequireWitness()
 		next.book.HeardNotes()
 		next.cutOff()

@@ -125,17 +125,19 @@ func TestAfterAnAbsenceAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *test
 
 func TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny(t *testing.T) {
 	for name, c := range map[string]struct {
-		ownMark        string
-		heard, relayed int
-		want           bool
+		ownMark         string
+		heard, relayed  int
+		recovered, want bool
 	}{
-		"two of five have notes":          {"mark", 2, 1, false},
-		"three have notes":                {"mark", 3, 1, true},
-		"two have none":                   {"mark", 2, 0, false},
-		"most have none":                  {"mark", 3, 0, true},
-		"the coordinator has no mark yet": {"", 1, 0, true},
+		"two of five have notes":             {"mark", 2, 1, false, false},
+		"three have notes":                   {"mark", 3, 1, false, true},
+		"two have none":                      {"mark", 2, 0, true, false},
+		"most have none":                     {"mark", 3, 0, false, true},
+		"the coordinator has lost its marks": {"", 1, 0, false, false},
+		"a recovered one has no mark yet":    {"", 1, 0, true, true},
 	} {
 		r := coldRig(t, 5)
+		r.cfg.OneWillDo = func() bool { return c.recovered }
 		r.become(nil, &marks{own: c.ownMark})
 		r.book.RequireWitness()
 		for _, f := range r.fleet[:c.heard] {

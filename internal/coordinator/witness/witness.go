@@ -111,8 +111,10 @@ func (b *Book) Witnessed() bool {
 
 // areEnough reports whether so many verifiers can speak for all. They overlap any set that HearsMost accepts.
 func (b *Book) areEnough(heard, all int) bool {
-	return 2*heard >= all || heard > 0 && b.cfg.OneWillDo != nil && b.cfg.OneWillDo()
+	return 2*heard >= all || heard > 0 && b.oneWillDo()
 }
+
+func (b *Book) oneWillDo() bool { return b.cfg.OneWillDo != nil && b.cfg.OneWillDo() }
 
 // HearsMost reports whether over half of the verifiers answer now, or none should be running. Their marks have then been read.
 func (b *Book) HearsMost(ctx context.Context) bool {
@@ -120,11 +122,11 @@ func (b *Book) HearsMost(ctx context.Context) bool {
 	return len(verifiers) == 0 || 2*len(b.fleet.Silent(ctx, verifiers)) < len(verifiers)
 }
 
-// noNotesAreKept reports whether a verifier has come, and it is no use to wait for one that has notes: this coordinator has
-// no mark that it could have left, or most verifiers have come without any.
+// noNotesAreKept reports whether a verifier has come, and it is no use to wait for one that has notes: most verifiers have
+// come without any, or this is a recovered cluster's coordinator, with no mark that it could have left.
 func (b *Book) noNotesAreKept(census Census) bool {
 	anyCame := census.Heard > 0 || b.heardNotes.Load()
-	return anyCame && (census.Heard > census.Missing || len(b.cfg.Marks.Mark()) == 0)
+	return anyCame && (census.Heard > census.Missing || len(b.cfg.Marks.Mark()) == 0 && b.oneWillDo())
 }
 
 // Await reports whether a witness was heard before ctx ended. The other coordinators are at addrs.

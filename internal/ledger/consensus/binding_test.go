@@ -219,3 +219,21 @@ func TestARestartDuringAPromotionBesideADeadReplicaResumes(t *testing.T) {
 	require.True(t, s.returns(300), "%s", s.sim)
 	require.NoError(t, s.violation)
 }
+
+// The old list counts only if an earlier proof may have given up the entry that took the run off.
+func TestARunThatOnlyAnOldListNamesIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	for _, earlierProof := range []bool{false, true} {
+		s := newService(t, 1, 3, Config{})
+		cutOff := s.coordinators[0]
+		cutOff.away = true
+		s.play(5)
+		s.restart(s.coordinators[1])
+		m := s.restartBesideTheDead(3 * presentTicks)
+		cutOff.away = false
+		if earlierProof {
+			cutOff.ticket = m.node.state.Term + ticketStride
+		}
+		require.Equal(t, !earlierProof, s.returns(200))
+	}
+}

@@ -21,7 +21,7 @@ const (
 // Its earlier run and the absent voters are a majority too. They may have committed more, and may go on doing so. But only
 // coordinators return verdicts, so it is enough that none has returned such an entry, and that none will.
 //
-//   - Who promises: every run of a coordinator that the best log lists, or that such a run's own list does. No other run
+//   - Who promises: every run of a coordinator that the best log lists (see needed). No other run
 //     can stand in, since its disk may be old or a copy too. The list has every enrolled coordinator, however long it has
 //     been silent, since any may have served a history that a force or a restore began.
 //   - The past: each promises that it has returned nothing beyond the best log.
@@ -35,7 +35,9 @@ type proof struct {
 	nonce    uint64 // 0 while no promise is wanted
 	began    int
 	promises map[entry.Run]entry.Promise
-	// past is the latest ticket that any coordinator had when it first promised, and ticket is this proof's own, once it is drawn.
+	// earlier is the latest ticket that any coordinator had when it first promised.
+	earlier uint64
+	// past is at or past that and every term heard of, and ticket is this proof's own, once it is drawn.
 	past, ticket uint64
 	// lacking has the runs whose word is still needed, and ahead those that have returned more than the best log has.
 	lacking, ahead []entry.Run
@@ -62,6 +64,7 @@ func (n *Node) HearPromise(from string, promise entry.Promise) entry.Plea {
 	}
 	if p.nonce != 0 && promise.Nonce == p.nonce {
 		if _, again := p.promises[run]; !again {
+			p.earlier = max(p.earlier, ticket)
 			p.past = max(p.past, ticket)
 		}
 		p.promises[run] = promise
@@ -179,12 +182,16 @@ func (n *Node) provable(term uint64, best entry.Position) bool {
 		entry.Elections(max(term, n.recovery.proof.past)) < lastTicket
 }
 
-// needed returns the runs that must promise. The best log alone does not say: it may end in entries that an earlier proof gave up.
+// needed returns the runs that must promise. If the best log ends before an earlier proof, it may end in entries which that
+// proof gave up, and one may have taken a run off. The coordinators' own lists then count too. Otherwise they are only older.
 func (n *Node) needed(best entry.Position) (runs []entry.Run) {
+	p := &n.recovery.proof
 	for next := slices.Clone(n.holder(best).listed); len(next) > 0; next = next[1:] {
 		if !slices.Contains(runs, next[0]) {
 			runs = append(runs, next[0])
-			next = append(next, n.recovery.proof.promises[next[0]].Listed...)
+			if p.earlier > best.Term {
+				next = append(next, p.promises[next[0]].Listed...)
+			}
 		}
 	}
 	slices.Sort(runs)

@@ -18,7 +18,8 @@ func (m *model) give(s *state, r, c int) {
 
 // needed returns the coordinators that any promise names, or the best log does from its last committed entry on.
 func (m *model) needed(s *state, round *round) (names set) {
-	if !m.with(rosterFromLog) {
+	stale := m.with(keepEnrolled) && round.ticket <= s.entries[round.best].term
+	if !m.with(rosterFromLog) && !stale {
 		names = round.named
 	}
 	for e := round.best; ; e = s.entries[e].parent {
