@@ -32,10 +32,8 @@ where it was when it is run again. The file is deleted once the check has passed
 			switch {
 			case err != nil:
 				return err
-			case len(checked.Faults) > 0:
-				return cmp.Or[error](a.say(cmd, checked, "Its %d entries are undamaged.", checked.Entries), &exitError{code: exitNo, message: cutShortAdvice(checked.Faults)})
-			case checked.Source == backup.FromUnknown:
-				return cmp.Or[error](a.say(cmd, checked, "Its %d entries are undamaged.", checked.Entries), errLeaderless)
+			case doubtAbout(checked) != nil:
+				return cmp.Or(a.say(cmd, checked, "Its %d entries are undamaged.", checked.Entries), doubtAbout(checked))
 			case checked.Unread > 0:
 				return a.say(cmd, checked, "The folder is good, but a restore also needs %d packs in the archive. Add --archive to check those.", checked.Unread)
 			case part != wholeCheck:
@@ -48,6 +46,19 @@ where it was when it is run again. The file is deleted once the check has passed
 	command.Flags().StringVar(&part, "part", wholeCheck, "read only part `K/N` of the packs")
 	command.Flags().StringVar(&progressFile, "resume", "", "note the packs that are good in this `FILE`, and skip those that it has")
 	return command
+}
+
+// doubtAbout says why an undamaged backup may lack verdicts, if it may.
+func doubtAbout(checked backup.Checked) error {
+	switch {
+	case len(checked.Faults) > 0:
+		return &exitError{code: exitNo, message: cutShortAdvice(checked.Faults)}
+	case checked.Source == backup.FromNowhere:
+		return &exitError{code: exitNo, message: unfinishedAdvice}
+	case checked.Source == backup.FromUnknown:
+		return errLeaderless
+	}
+	return nil
 }
 
 const wholeCheck = "1/1"

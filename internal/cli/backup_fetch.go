@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ import (
 	"regioncheck/internal/pki/keyring"
 )
 
+var errKeyReplaced = errors.New("this recovery key has been replaced, and a recovery needs the latest")
+
 func (a *app) backupFetchCommand() *cobra.Command {
 	var keyFile string
 	var from lossFlags
@@ -27,7 +30,8 @@ func (a *app) backupFetchCommand() *cobra.Command {
 		Use:   "fetch URL FOLDER --recovery-key FILE",
 		Short: "Decrypt the backup that the replicas keep in their archive",
 		Long: `Decrypt the backup that the replicas keep in their archive into an empty folder, for 'restore', 'backup check' or
-'backup audit'. It only reads the archive, and needs no node. It exits with 3 if damage or a gap ends the copy early.`,
+'backup audit'. It only reads the archive, and needs no node. It exits with 3 if damage or a gap ends the copy early.
+It fails if the recovery key has been replaced.`,
 		Example: "  regioncheck backup fetch https://s3.example.com/verdicts fetched --recovery-key recovery.key",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -42,6 +46,9 @@ func (a *app) backupFetchCommand() *cobra.Command {
 			}
 			if err := a.say(cmd, fetched, "%s", describeFetched(fetched)); err != nil {
 				return err
+			}
+			if from.keyReplaced {
+				return errKeyReplaced
 			}
 			return noUnless(len(fetched.Faults) == 0)
 		},
@@ -82,6 +89,7 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 	}
 	var trust shipping.Trust
 	refusal := shipping.ErrNone
+	slices.SortStableFunc(changes, func(a, b entry.Lasting) int { return cmp.Compare(a.After, b.After) })
 	for _, change := range changes {
 		for _, w := range change.Writes {
 			encrypted, ok := enrol.StoredKeyring(entry.KV(w))
@@ -92,12 +100,14 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 			if keys, refusal = f.open(encrypted); refusal == nil {
 				f.keyrings = append(f.keyrings, encrypted)
 				trust.Secrets = append(trust.Secrets, keys.BackupSecret())
+				trust.Secrets = append(trust.Secrets, keys.EarlierBackupSecrets...)
 			}
 		}
 	}
 	if len(trust.Secrets) == 0 {
 		return backup.Fetched{}, refusal
 	}
+	f.keyReplaced = refusal != nil
 	trust.Secrets = slices.CompactFunc(slices.SortedFunc(slices.Values(trust.Secrets), bytes.Compare), bytes.Equal)
 	// No certificate counts as revoked, since a backup outlasts the replicas that wrote it. A theft revokes the authority.
 	if trust.Signers, err = f.signers(new(knownApart), ""); err != nil {
@@ -107,6 +117,8 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 	fetched, err := backup.Fetch(cmd.Context(), bucket, trust, vfs.Default, dir, func(done, total uint64) { report("fetched %d of %d entries", done, total) })
 	if errors.Is(err, shipping.ErrMoved) {
 		err = &exitError{code: exitRetryLater, message: err.Error()}
+	} else if err != nil && f.keyReplaced {
+		err = fmt.Errorf("%w. With it, %w", errKeyReplaced, err)
 	}
 	return fetched, err
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -132,7 +133,8 @@ credentials to DIR, which must be new or empty. No API key is needed. If it is i
 again with the same DIR and token, or once that has expired with one from "nodes replace".
 
 The token is read from --token-file or $REGIONCHECK_JOIN_TOKEN. It comes from "verifiers add",
-"coordinators add", "replica add" or "nodes replace".`,
+"coordinators add", "replica add" or "nodes replace". If the node replaces another, and the archive does not
+have that one's revocation yet, it writes the credentials and exits with 3.`,
 		Example: "  regioncheck join /var/lib/regioncheck-verifier --token-file token --url https://c1.example.com:8443 --ca ca.pem",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
@@ -144,15 +146,19 @@ The token is read from --token-file or $REGIONCHECK_JOIN_TOKEN. It comes from "v
 				return usageErrorf("give a join token with --token-file or $REGIONCHECK_JOIN_TOKEN")
 			}
 			spec, err := install.Join(cmd.Context(), service, token, args[0])
-			if err == nil {
+			var unarchived error
+			if errors.Is(err, install.ErrUnarchived) {
+				unarchived = &exitError{code: exitNo, message: err.Error()}
+			}
+			if err == nil || unarchived != nil {
 				err = giveToOwner(args[0])
 			}
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, spec, func(w io.Writer) {
+			return cmp.Or(a.print(cmd, spec, func(w io.Writer) {
 				fmt.Fprintf(w, "Joined as %s. Start it with: regioncheck %s --credentials %s\n", spec.Name, spec.Role, shellWord(args[0]))
-			})
+			}), unarchived)
 		}),
 	}
 	command.Flags().StringVar(&tokenFile, "token-file", "", "file that holds the join token, or - for standard input")

@@ -39,6 +39,8 @@ type lossFlags struct {
 	authorityFile string
 	// keyrings are those that fetch has found in the archive.
 	keyrings []*keyring.Encrypted
+	// keyReplaced says that the recovery key does not open the last of those.
+	keyReplaced bool
 	// unverified describes what check has found wrong with that list.
 	unverified []string
 	// short is what check has found the backup to lack.
@@ -189,6 +191,9 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 
 func (f *lossFlags) shortfallAdvice() (lines []string) {
 	short, justFetched := f.short, len(f.keyrings) > 0
+	if short.Unfinished {
+		lines = append(lines, "Verdicts are missing, since "+unfinishedAdvice+".")
+	}
 	if len(short.Faults) > 0 {
 		lines = append(lines, "Verdicts are missing, since "+cutShortAdvice(short.Faults))
 	} else if short.ArchiveHasMore && !justFetched {
@@ -199,6 +204,8 @@ func (f *lossFlags) shortfallAdvice() (lines []string) {
 	}
 	return lines
 }
+
+const unfinishedAdvice = "no run of 'regioncheck backup' has finished in this folder"
 
 func cutShortAdvice(faults []string) string {
 	return "the fetch that made this backup ended early:\n  " + strings.Join(faults, "\n  ")

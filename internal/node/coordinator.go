@@ -113,8 +113,10 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, p.catalog.Follow)()
 	defer background(ctx, keepList)()
 	defer background(ctx, p.registry.KeepBackupKey)()
+	defer background(ctx, p.catalog.KeepExpiringKeys)()
 	defer background(ctx, func(ctx context.Context) {
-		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, p.catalog.RedoBorders, func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
+		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, p.catalog.RedoBorders, p.catalog.RedoZones, p.catalog.RedoTenants,
+			func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
 	})()
 	defer background(ctx, func(ctx context.Context) {
 		survey.Run(ctx, survey.Config{Catalog: p.catalog, Roster: p.roster, NowMs: p.ledger.NowMs, Log: n.Log})

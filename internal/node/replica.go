@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
@@ -33,7 +34,8 @@ func (n *node) runReplica(ctx context.Context) error {
 		Identity: n.id, Dir: n.Data, Credentials: n.Credentials, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
 		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn,
 		Spare:  func() bool { return n.keeper.state.Load().Spec.Spare },
-		Erases: removal.ErasesAServer, Revokes: enrol.Revokes, Revoked: enrol.RevokedIn, BackupKey: enrol.BackupKeyIn,
+		Erases: removal.ErasesAServer, OnlyRevokes: catalog.OnlyRevokes,
+		Revokes: enrol.Revokes, Revoked: enrol.RevokedIn, BackupKey: enrol.BackupKeyIn,
 	})
 	if err != nil {
 		return err

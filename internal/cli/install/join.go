@@ -3,6 +3,7 @@ package install
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"net/http"
 
 	"regioncheck/api"
@@ -12,6 +13,10 @@ import (
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
+
+// ErrUnarchived means that Join has written the credentials, and that the archive lacks the revocation of those before them.
+var ErrUnarchived = errors.New("the old machine's credentials are revoked, but the archive does not have that yet, so a loss of every replica would undo it: " +
+	"start this node, and see 'regioncheck status'")
 
 // Join trades a token for a node's credentials, which it writes to dir. The client needs no API key.
 // If it is interrupted, it can be called again with the same token, or with one that replaces the node.
@@ -45,5 +50,8 @@ func Join(ctx context.Context, c *client.Client, token, dir string) (api.NodeSpe
 	if err := credentials.Create(dir, state, cert, key); err != nil {
 		return welcome.Spec, err
 	}
-	return welcome.Spec, credentials.EndJoining(dir)
+	if err := credentials.EndJoining(dir); err != nil || !welcome.Unarchived {
+		return welcome.Spec, err
+	}
+	return welcome.Spec, ErrUnarchived
 }

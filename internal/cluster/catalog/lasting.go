@@ -110,11 +110,16 @@ func (tx *Tx) AwaitList() {
 	tx.part()
 }
 
-// recordLasting adds the change's entry.Lasting, if it has anything to list.
-func (tx *Tx) recordLasting() error {
+func (tx *Tx) runRules() {
 	for _, kind := range slices.Sorted(maps.Keys(tx.toList.rules)) {
 		tx.toList.rules[kind].run(tx)
 	}
+	clear(tx.toList.rules)
+}
+
+// recordLasting adds the change's entry.Lasting, if it has anything to list.
+func (tx *Tx) recordLasting() error {
+	tx.runRules()
 	writes := tx.toList.writes
 	if len(writes) == 0 {
 		return tx.err

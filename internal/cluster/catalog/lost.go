@@ -53,7 +53,7 @@ func (tx *Tx) mend(key string) {
 // Lost describes the regions and the other entries that are out of date, each with its cure.
 func (s *Snapshot) Lost() (regions, others []string) {
 	for id, loss := range lostEntries.All(s, "") {
-		if strings.HasPrefix(id, Regions.key("")) {
+		if strings.HasPrefix(id, Regions.key("")) || strings.HasPrefix(id, zoneLayers.key("")) {
 			regions = append(regions, *loss)
 		} else {
 			others = append(others, *loss)

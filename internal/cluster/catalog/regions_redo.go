@@ -53,10 +53,13 @@ func listBorders(tx *Tx, writes []Write[Region]) {
 	}
 }
 
-// CheckRegion returns ErrLost if what RegionFor gives a tenant is out of date after a recovery.
+// CheckRegion returns ErrLost if what RegionFor gives a tenant is out of date after a recovery. It refuses lost zones too.
 func (s *Snapshot) CheckRegion(tenant, name string) error {
 	if !s.recovering() {
 		return nil
+	}
+	if s.zonesLost(tenant, name) {
+		return errZonesLost
 	}
 	for _, id := range []string{RegionID(tenant, name), RegionID("", name)} {
 		if Regions.IsLost(s, id) || slices.ContainsFunc(borderChanges.Waiting(s), func(c borderChange) bool { return c.ID == id }) {

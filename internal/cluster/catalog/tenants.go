@@ -14,10 +14,10 @@ var (
 	// Cluster holds one entry, with the id SettingsID.
 	Cluster = NewKind[Settings]("cluster")
 	// Tenants are kept by name.
-	Tenants = NewKind[Tenant]("tenant").WithQuota(Quota{What: "tenants", All: 10_000}).AlsoListedAs(listRetentions).
+	Tenants = NewKind[Tenant]("tenant").WithQuota(Quota{What: "tenants", All: 10_000}).AlsoListedAs(listTenants).
 		Audited(api.ChangeTenant, func(name string, t *Tenant) Shown { return Shown{name, name, t} })
 	// APIKeys are kept by HashSecret of the key.
-	APIKeys = NewKind[APIKey]("apikey").WithQuota(Quota{What: "API keys, revoked ones included", All: 50_000}).
+	APIKeys = NewKind[APIKey]("apikey").WithQuota(Quota{What: "API keys that are not revoked", All: 50_000}).
 		Audited(api.ChangeAPIKey, showAPIKey)
 )
 
@@ -65,6 +65,8 @@ type APIKey struct {
 	// Regions and Expires are as in api.NewAPIKey. They need cluster version 2, since release 0.5.1 would ignore them.
 	Regions []string  `json:"regions,omitzero"`
 	Expires time.Time `json:"expires,omitzero"`
+	// Expired is set once that time has come, so that clocks which go back do not bring the key back.
+	Expired bool `json:"expired,omitzero"`
 }
 
 // NewSecret returns a random API key or join token. The prefix tells people and scanners which.

@@ -20,7 +20,7 @@ var (
 			Audited(api.ChangeRecheck, showRecheck)
 	// zoneLayers are kept by RegionID. A recovery puts the latest back. If it has lost that one's shape, asks are
 	// refused until the file is uploaded again.
-	zoneLayers = NewKind[ZoneLayer]("zonelayer").WithQuota(Quota{What: "regions with zones", Each: 1000, All: 20_000}).
+	zoneLayers = NewKind[ZoneLayer]("zonelayer").AlsoListedAs(listZones).WithQuota(Quota{What: "regions with zones", Each: 1000, All: 20_000}).
 			Audited(api.ChangeZones, showZones)
 	// zoneVersions are kept by RegionID and number.
 	zoneVersions = NewBulk[api.RegionVersion]("zoneversion")
@@ -111,7 +111,8 @@ func PutZones(tx *Tx, id string, encoded []byte, count int) (inUse ZoneLayer, ad
 	if err := storeShape(tx, id, hash, encoded); err != nil {
 		return inUse, nil, err
 	}
-	if layer.Hash != hash {
+	if _, lost := lostEntries.Read(tx, lostID(zoneLayers.key(id))); lost || layer.Hash != hash {
+		zoneLayers.Mend(tx, id)
 		layer.Hash, layer.Count = hash, count
 		added = append(added, layer.addVersion(tx, id, hash, len(encoded)))
 	}
@@ -132,7 +133,9 @@ func (l *ZoneLayer) addVersion(tx *Tx, id, hash string, size int) api.RegionVers
 // RemoveZones takes a region's zones out of use, and reports whether it had any. Their versions stay, as verdicts name them.
 func RemoveZones(tx *Tx, id string) bool {
 	layer, _ := zoneLayers.Read(tx, id)
+	lostEntries.Read(tx, lostID(zoneLayers.key(id)))
 	if layer.Hash != "" {
+		zoneLayers.Mend(tx, id)
 		zoneLayers.Put(tx, id, ZoneLayer{Versions: layer.Versions, ShapeBytes: layer.ShapeBytes})
 	}
 	return layer.Hash != ""

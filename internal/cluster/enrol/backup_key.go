@@ -13,6 +13,8 @@ import (
 
 var backupKeys = version.Since(version.V2, "a key for continuous backups")
 
+var renewedBackupKeys = version.Since(version.V3, "a new key for backups whenever the recovery key is replaced")
+
 const (
 	backupKeyEvery   = time.Second
 	backupKeyTimeout = 10 * time.Second

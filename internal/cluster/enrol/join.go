@@ -32,6 +32,9 @@ type Welcome struct {
 	Spec        api.NodeSpec `json:"spec"`
 	Certificate []byte       `json:"certificate"`
 	Cluster     Cluster      `json:"cluster"`
+	// Unarchived says that the node replaces another, whose revocation the archive does not have yet. The new node gets its
+	// certificate even so, since a cluster must be mended while its bucket is down.
+	Unarchived bool `json:"unarchived,omitzero"`
 }
 
 var errBadToken = api.Refuse(api.CodeUnauthorized, "the join token is unknown, revoked, expired, used or older than a restore")
@@ -45,6 +48,7 @@ func (r *Registry) Join(ctx context.Context, request JoinRequest, mayReplace fun
 		return welcome, err
 	}
 	id := catalog.HashSecret(request.Token)
+	var replaces bool
 	err = r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
 		t, ok := tokens.Read(tx, id)
 		if !ok || tx.Now().After(t.Expires) {
@@ -61,14 +65,25 @@ func (r *Registry) Join(ctx context.Context, request JoinRequest, mayReplace fun
 		} else if cert, err := x509.ParseCertificate(t.Issued); err != nil || !key.Equal(cert.PublicKey) {
 			return errBadToken
 		}
+		replaces = t.Replace
 		welcome.Spec, welcome.Certificate = t.Spec, t.Issued
 		return nil
 	})
 	if err == nil {
 		welcome.Cluster, err = r.cluster(r.Catalog.Snapshot(), identity.Role(welcome.Spec.Role))
 		r.reports.note(welcome.Spec.Name, Report{})
+		welcome.Unarchived = replaces && !r.archivedSoon(ctx)
 	}
 	return welcome, err
+}
+
+// archivePatience leaves time for the rest of a join's request.
+const archivePatience = 3 * time.Second
+
+func (r *Registry) archivedSoon(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, archivePatience)
+	defer cancel()
+	return r.Catalog.AwaitArchive(ctx) == nil
 }
 
 // admit stores a new node and returns its certificate.

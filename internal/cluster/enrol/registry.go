@@ -94,6 +94,9 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 			keys.List[i].Since = tx.Now()
 		}
 	}
+	if renewedBackupKeys.On(tx.Version()) {
+		keys.RenewBackupSecret(before)
+	}
 	changed, err := keys.Encrypt()
 	if err != nil {
 		return err

@@ -1,22 +1,37 @@
 package web
 
 import (
+	"cmp"
 	"errors"
 
 	"regioncheck/api"
 )
 
-// OnceArchived is for a route whose change must survive the loss of every replica: an erasure, a hold or a revocation. The change takes
-// effect at once, but is answered only when the ledger's archive has it too. So is a repeat that finds nothing left to revoke.
-//
-// Other changes do not wait, so that a cluster can be mended while its bucket is down.
+// An erasure, a hold or a revocation must survive the loss of every replica. It takes effect at once, but is answered only when the
+// ledger's archive has it too. Change knows such a change by what it writes.
+
+// notArchived is what its caller is told until then.
+const notArchived = "this is in force, but the archive does not have it yet, so a loss of every replica would undo it: the operator's `regioncheck status` says why"
+
+// AnswerOnceArchived makes the answer wait even if the request writes nothing. That is for the repeat of a change which is
+// in force, and perhaps not in the archive.
+func (r *Request) AnswerOnceArchived() { r.awaitsArchive = true }
+
+// OnceArchived is AnswerOnceArchived for a whole route, whose repeats may also find nothing left to revoke.
 func OnceArchived(handle func(*Request) (any, error)) func(*Request) (any, error) {
 	return func(r *Request) (any, error) {
+		r.AnswerOnceArchived()
 		answer, err := handle(r)
-		problem, refused := errors.AsType[*api.Problem](err)
-		if done := err == nil || refused && problem.Code == api.CodeNotFound; done && r.catalog.AwaitArchive(r.Context()) != nil {
-			return nil, Unavailable("this is in force, but the archive does not have it yet, so a loss of every replica would undo it: the operator's `regioncheck status` says why")
+		if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeNotFound {
+			return nil, cmp.Or(r.awaitArchive(), err)
 		}
 		return answer, err
 	}
+}
+
+func (r *Request) awaitArchive() error {
+	if r.awaitsArchive && r.catalog.AwaitArchive(r.Context()) != nil {
+		return Unavailable(notArchived)
+	}
+	return nil
 }

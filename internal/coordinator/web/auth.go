@@ -87,7 +87,7 @@ func refuseEnded(c *catalog.Catalog, key *catalog.APIKey, known bool) error {
 	if !known || !key.Revoked.IsZero() {
 		return api.Refuse(api.CodeUnauthorized, "the API key is unknown or revoked")
 	}
-	if !key.Expires.IsZero() && !c.Now().Before(key.Expires) {
+	if key.Expired || !key.Expires.IsZero() && !c.Now().Before(key.Expires) {
 		return api.Refuse(api.CodeUnauthorized, "the API key expired at %s", key.Expires.UTC().Format(time.RFC3339))
 	}
 	return nil

@@ -62,3 +62,8 @@ func TestAnOpenRequestLosesItsPowerWhenItsKeyIsRevoked(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeyThatHasExpiredStaysRefusedWhenTheClocksGoBack(t *testing.T) {
+	key := catalog.APIKey{Expires: time.Now().Add(time.Hour), Expired: true}
+	require.ErrorContains(t, refuseEnded(catalog.New(catalogtest.New()), &key, true), "expired")
+}

@@ -28,6 +28,8 @@ type receipt struct {
 	Topic string `json:"topic,omitzero"`
 	// Listed says that the change must be in a replica's list before it is answered. The first try may have failed at that.
 	Listed bool `json:"listed,omitzero"`
+	// Restricts says that it must be in the archive too.
+	Restricts bool `json:"restricts,omitzero"`
 }
 
 var receipts = catalog.NewBulk[receipt]("receipt").Unlisted()
@@ -40,13 +42,18 @@ const maxReceiptBytes = 64 << 10
 // It is for a JSON route. A Public one must have a secret in its body, and check that first.
 func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (answer any, err error) {
 	id, box := r.receiptKeys()
+	var restricts bool
 	earlier, err := r.update(func(tx *catalog.Tx) (err error) {
-		if answer, err = change(tx); err != nil || box == nil {
+		if answer, err = change(tx); err != nil {
 			return err
+		}
+		restricts = tx.Restricts()
+		if box == nil {
+			return nil
 		}
 		// A change that writes nothing needs a receipt too, since its repeat may find something to undo.
 		part, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
-		kept := receipt{Topic: r.Tenant + "/" + part, Listed: tx.Listed()}
+		kept := receipt{Topic: r.Tenant + "/" + part, Restricts: restricts, Listed: tx.Listed()}
 		encoded, err := json.Marshal(answer)
 		if len(encoded) <= maxReceiptBytes {
 			kept.Answer = box.Seal(nil, nil, encoded, nil)
@@ -55,6 +62,9 @@ func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (a
 		return err
 	})
 	r.logChange(earlier != nil, err)
+	if restricts || earlier != nil && earlier.Restricts {
+		r.AnswerOnceArchived()
+	}
 	if r.changed = err == nil; r.changed && earlier != nil {
 		return earlier.open(box)
 	}

@@ -62,6 +62,8 @@ type Request struct {
 	secret   string // the API key
 	body     []byte
 	changed  bool // Change has succeeded
+	// awaitsArchive holds the answer back until the archive has every change so far.
+	awaitsArchive bool
 	// untimed is a JSON route's context before its time limit.
 	untimed context.Context
 	allowed time.Duration // beyond requestTimeout
@@ -184,9 +186,14 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 		return err
 	}
 	if r.changed { // It was saved only if the key held.
-		return rt.AfterChange(plain.Context())
+		err = rt.AfterChange(plain.Context())
+	} else {
+		err = r.mayAnswer(plain.Context(), to)
 	}
-	return r.mayAnswer(plain.Context(), to)
+	if err != nil {
+		return err
+	}
+	return r.awaitArchive()
 }
 
 // Routes returns the scope of each route, by its pattern.

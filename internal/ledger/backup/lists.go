@@ -26,6 +26,8 @@ const (
 	FromSurvivors Source = "survivors"
 	// FromUnknown are replicas with no leader in reach. Others may have gone on without them.
 	FromUnknown Source = "unknown"
+	// FromNowhere is a folder whose first run has not finished.
+	FromNowhere Source = "nowhere"
 	// FromArchive is the backup that the replicas keep in their archive, which is always a little behind.
 	FromArchive Source = "archive"
 )

@@ -15,6 +15,8 @@ import (
 
 // A Shortfall is what a folder is known to lack of the verdicts that its ledger saved.
 type Shortfall struct {
+	// Unfinished says that its first run never finished.
+	Unfinished bool
 	// Faults are those that ended its fetch early.
 	Faults []string
 	// ArchiveHasMore says that the archive's backup has verdicts or changes that the folder lacks.
@@ -26,7 +28,7 @@ type Shortfall struct {
 // ShortfallOf compares a backup with its archive. The lists tell which packs have expired since. Either may be nil.
 func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, lists *store.Note) (Shortfall, error) {
 	m, snap, err := readBackup(fs, dir)
-	short := Shortfall{Faults: m.Faults}
+	short := Shortfall{Unfinished: m.Source == FromNowhere, Faults: m.Faults}
 	if err != nil || archive == nil {
 		return short, err
 	}

@@ -223,6 +223,7 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 func (t *taker) open() error {
 	empty, err := vacant(t.fs, t.dir)
 	if empty && err == nil {
+		t.manifest.Source = FromNowhere
 		err = t.writeManifest()
 	}
 	if err == nil {

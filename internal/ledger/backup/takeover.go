@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
@@ -52,6 +53,9 @@ func ArchiveHasMore(ctx context.Context, client *ledger.Client, leader ledger.Me
 	if err != nil || end.Index == 0 {
 		return false, err
 	}
+	if strings.Contains(leader.ArchiveProblem, store.ErrParted.Error()) {
+		return true, nil
+	}
 	holder, err := pack.ReadHolder(ctx, archive)
 	if err != nil && !errors.Is(err, pack.ErrDamagedHolder) {
 		return false, err
@@ -63,7 +67,7 @@ func ArchiveHasMore(ctx context.Context, client *ledger.Client, leader ledger.Me
 	if term, _, err := termOf(ctx, client, leader, end.Index); err != nil || entry.HistoryOf(term) != end.History {
 		return true, err
 	}
-	// A ledger that was started from older disks has the same history. Only the holder's mark shows that the two have parted.
+	// A ledger that was started from older disks has the same history. Its leader may have yet to see that the two have parted.
 	if leader.History != end.History || holder.Mark().History() != end.History || holder.Index == 0 {
 		return false, nil
 	} else if holder.Index > applied {

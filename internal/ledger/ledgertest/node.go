@@ -20,8 +20,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/ledger/clock"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/replica"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -40,6 +42,8 @@ type Node struct {
 	Credentials *vfs.MemFS
 	// ReadOnlyCredentials makes writes to that disk fail.
 	ReadOnlyCredentials atomic.Bool
+	// UnreadableList makes reads of the list of erasures on that disk fail.
+	UnreadableList atomic.Bool
 	// CredentialsSync is how long a sync of a note takes on that disk, as a time.Duration.
 	CredentialsSync atomic.Int64
 	// Fault, if set, is asked about each operation on the disk.
@@ -47,8 +51,9 @@ type Node struct {
 	// Window and Archive are as for a replica, and may be set while the node is stopped.
 	Window  uint64
 	Archive pack.Archive
-	// BackupKey is as for a replica too.
-	BackupKey func(replica.Scan) ([]byte, error)
+	// OnlyRevokes and BackupKey are as for a replica too.
+	OnlyRevokes func(entry.Write) bool
+	BackupKey   func(replica.Scan) ([]byte, error)
 	// Coordinators are those that it takes to be in the catalog. It may be set while the node is stopped.
 	Coordinators []string
 	// ScrubEvery, if set, takes the place of a very short time. It also paces the holder of the archive.
@@ -97,6 +102,9 @@ func (n *Node) Start() {
 		if op.Kind == errorfs.OpFileSyncData {
 			time.Sleep(time.Duration(n.CredentialsSync.Load()))
 		}
+		if n.UnreadableList.Load() && op.Kind == errorfs.OpOpen && op.Path == "/"+store.NoteFile {
+			return errorfs.ErrInjected
+		}
 		if n.ReadOnlyCredentials.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return fs.ErrPermission
 		}
@@ -104,7 +112,7 @@ func (n *Node) Start() {
 	}))
 	n.Metrics = prometheus.NewRegistry()
 	r, err := replica.Start(replica.Config{
-		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger, Metrics: n.Metrics,
+		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger, Metrics: n.Metrics, OnlyRevokes: n.OnlyRevokes,
 		FS: faulty, Credentials: "/", CredentialsFS: credentials, SegmentSize: uint32(min(segmentSize, cmp.Or(n.Window/4, segmentSize))),
 		Window: n.Window, Archive: n.Archive, BackupKey: n.BackupKey, ScrubEvery: cmp.Or(n.ScrubEvery, 50*time.Millisecond), Settle: max(n.Settle, 1),
 		Coordinators: func(replica.Scan) ([]string, error) { return slices.Clone(n.Coordinators), nil },

@@ -40,6 +40,8 @@ type Holder struct {
 	TimeMs int64  `json:"time_ms"`
 	// Seldom says that the holder writes far less often, since the bucket has kept many of its earlier versions.
 	Seldom bool `json:"seldom,omitzero"`
+	// Ships says that the ledger's backup was up to date, so that it too shows whether the ledger runs.
+	Ships bool `json:"ships,omitzero"`
 }
 
 // ErrForeign refuses the archive of another cluster.

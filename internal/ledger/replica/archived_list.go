@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -12,7 +13,7 @@ import (
 )
 
 // The archive outlives the replicas, so the leader keeps a copy of the list there. After a recovery, each replica adds the
-// erasures in that copy to its own list. A history writes its own copy only after that, which tells later starts that it is done.
+// erasures and revocations in that copy to its own list. A history writes its own copy only after that, which tells later starts that it is done.
 
 var archivedLists = version.Since(version.V2, "copies of the list of erasures in the archive")
 
@@ -24,40 +25,67 @@ const (
 	listTimeout = 2 * time.Minute
 	// archivePatience is how long one request waits for that.
 	archivePatience = 4 * time.Second
+
+	revocationsSuffix = "-revocations"
 )
 
 func (e *engine) archivedListLoop() {
-	var read entry.History // the history for which the archive's copy has been read
-	readOnce := func(timeout time.Duration) (err error) {
-		history := e.store.Applied().History
-		if history != read && history.Floor() > 0 {
-			ctx, cancel := context.WithTimeout(e.ctx, timeout)
-			defer cancel()
-			err = e.readArchivedList(ctx, history)
-		}
-		if err == nil {
-			read = history
-		}
-		return err
-	}
 	if e.cfg.Archive != nil {
-		_ = readOnce(firstLookTimeout) // it is tried again
+		_ = e.readArchivedListOnce(firstLookTimeout) // it is tried again
 	}
 	close(e.lookedInArchive)
 
-	lister, archiver := chore{engine: e, name: listChore}, store.ListArchiver{Purger: e.purger, Signer: e.cfg.Identity}
+	lister := chore{engine: e, name: listChore}
+	archiver := store.ListArchiver{Purger: e.purger, Signer: e.cfg.Identity}
 	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
-		err := readOnce(store.WholePackTimeout)
+		err := e.readArchivedListOnce(store.WholePackTimeout)
 		if status := e.currentStatus(); err == nil && status.Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
-			ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
-			rev := e.store.Applied().Rev
-			if err = archiver.Keep(ctx, status.Term); err == nil {
-				e.archivedRev.Store(rev)
-			}
-			cancel()
+			err = e.keepArchivedList(&archiver, status.Term)
 		}
 		pause = lister.done(err)
 	}
+}
+
+// readArchivedListOnce reads it once in each history that follows a restore or a force.
+func (e *engine) readArchivedListOnce(timeout time.Duration) error {
+	history := e.store.Applied().History
+	if history.Floor() == 0 || entry.History(e.listReadIn.Load()) == history {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, timeout)
+	defer cancel()
+	err := e.readArchivedList(ctx, history)
+	if err == nil {
+		e.listReadIn.Store(uint64(history))
+	}
+	return err
+}
+
+// awaitsArchivedList reports whether the archive may have erasures or revocations that a restore or a force has lost.
+func (e *engine) awaitsArchivedList() bool {
+	history := max(e.store.Applied().History, entry.HistoryOf(e.currentStatus().Term))
+	if e.cfg.Archive == nil || history.Floor() == 0 || entry.History(e.listReadIn.Load()) == history {
+		return false
+	}
+	record, _, err := e.store.ArchiveRecord()
+	return err != nil || record.Used && record.ListRead != history
+}
+
+// keepArchivedList is for a leader whose log has all that is on its own list.
+func (e *engine) keepArchivedList(archiver *store.ListArchiver, term uint64) error {
+	read := entry.History(e.listReadIn.Load())
+	_ = e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.ListRead = read }) // It is tried again, and only spares a later start the wait.
+	ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
+	defer cancel()
+	rev := e.store.Applied().Rev
+	if err := archiver.Keep(ctx, term); err != nil {
+		return err
+	}
+	if err := archiver.RetireAbandoned(ctx, e.takeFromArchivedList); err != nil {
+		return err
+	}
+	e.archivedRev.Store(rev)
+	return nil
 }
 
 // awaitArchive answers once the archive's list has all that was listed before the request. A ledger that cannot write to its
@@ -82,8 +110,6 @@ func (e *engine) awaitArchive(c *call, _ []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// readArchivedList takes only erasures and expiries from before the recovery. The other changes may be an intruder's, which
-// the operator has restored to undo. And whoever can write to the archive could keep a key's creation, and delete its revocation.
 func (e *engine) readArchivedList(ctx context.Context, history entry.History) error {
 	founding, err := e.store.Term(1)
 	if err != nil {
@@ -92,6 +118,12 @@ func (e *engine) readArchivedList(ctx context.Context, history entry.History) er
 	if done, err := store.HasArchivedList(ctx, e.cfg.Archive, founding, history); done || err != nil {
 		return err
 	}
+	return e.takeFromArchivedList(ctx, founding, history)
+}
+
+// takeFromArchivedList takes only revocations, and the erasures and expiries of verdicts from before a history. The other changes may be an
+// intruder's, which the operator has restored to undo. And whoever can write to the archive could keep a key's creation, and delete its revocation.
+func (e *engine) takeFromArchivedList(ctx context.Context, founding uint64, history entry.History) error {
 	trust := store.ListTrust{Signers: e.cfg.Identity.Signers(), Revokes: e.cfg.Revokes, Lacks: e.store.Lacks}
 	list, faults, err := store.ReadArchivedList(ctx, e.cfg.Archive, founding, trust)
 	if err != nil {
@@ -104,16 +136,36 @@ func (e *engine) readArchivedList(ctx context.Context, history entry.History) er
 		return err
 	}
 	list.Removals = slices.DeleteFunc(list.Removals, func(r entry.Removal) bool { return max(r.UpTo, r.LostUpTo) >= history.Floor() })
+	revocations, err := e.store.Lacks(entry.List{Lasting: e.revocationsIn(list.Lasting)})
+	if err != nil {
+		return err
+	}
 	list.Lasting = slices.DeleteFunc(list.Lasting, func(l entry.Lasting) bool {
 		erases := e.cfg.Erases != nil && e.cfg.Erases(&l)
 		if !erases {
-			e.cfg.Log.Error("the archive lists a change that the recovery lost: unless another list brings it, repeat it, or restore again with --archive",
+			e.cfg.Log.Error("the archive lists a change that the recovery lost, and only its revocations are applied: unless another list brings the rest, repeat it, or restore again with --archive",
 				"change", l.What, "made", time.UnixMilli(l.AtMs).UTC())
 		}
 		return !erases
 	})
+	list.Lasting = append(list.Lasting, revocations.Lasting...)
 	if list.Len() == 0 {
 		return nil
 	}
 	return e.owe(list)
+}
+
+// revocationsIn returns the parts of the changes that only revoke. Each has an id of its own, so that a list can still bring the whole.
+func (e *engine) revocationsIn(changes []entry.Lasting) (parts []entry.Lasting) {
+	if e.cfg.OnlyRevokes == nil {
+		return nil
+	}
+	for _, part := range changes {
+		part.ID = strings.TrimSuffix(part.ID, revocationsSuffix) + revocationsSuffix
+		part.Writes = slices.DeleteFunc(slices.Clone(part.Writes), func(w entry.Write) bool { return !e.cfg.OnlyRevokes(w) })
+		if len(part.Writes) > 0 {
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }

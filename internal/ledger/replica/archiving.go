@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -64,21 +65,34 @@ func (e *engine) archiveProblem() string {
 		}
 		return ""
 	}
-	for _, name := range []string{claimChore, archiveChore, purgeChore, indexChore, listChore, shipChore, compactChore} {
-		if failure, failed := e.packing.failures.Load(name); failed {
-			return fmt.Sprint(failure)
-		}
+	problems := e.archiveFailures()
+	if e.awaitsArchivedList() {
+		problems = append(problems, "it serves nobody until it has read the archive's erasures and revocations, or is started without --archive")
 	}
 	for name := range e.packing.lost.Range {
-		return fmt.Sprint(name, " is missing or altered")
+		problems = append(problems, fmt.Sprint(name, " is missing or altered"))
+		break
 	}
-	if wait := e.store.ArchiveWait(); wait > lateAfter {
-		return fmt.Sprintf("a pack has waited %v for the archive, which takes packs more slowly than they are made", wait.Round(time.Minute))
+	if wait := e.store.ArchiveWait(); wait > lateAfter && len(problems) == 0 {
+		problems = append(problems, fmt.Sprintf("a pack has waited %v for the archive, which takes packs more slowly than they are made", wait.Round(time.Minute)))
 	}
 	if age := e.backupAge(); age > backupLateAfter {
-		return fmt.Sprintf("the backup in the archive is %v behind", age.Round(time.Minute))
+		problems = append(problems, fmt.Sprintf("the backup in the archive is %v behind", age.Round(time.Minute)))
 	}
-	return ""
+	return strings.Join(problems, "; ")
+}
+
+// archiveFailures returns each chore's, since one that lasts, as under an object lock, must hide no other.
+func (e *engine) archiveFailures() (failures []string) {
+	if failure, failed := e.packing.failures.Load(claimChore); failed { // The others follow from it.
+		return []string{fmt.Sprint(failure)}
+	}
+	for _, name := range []string{archiveChore, purgeChore, indexChore, listChore, shipChore, compactChore} {
+		if failure, failed := e.packing.failures.Load(name); failed {
+			failures = append(failures, fmt.Sprint(failure))
+		}
+	}
+	return failures
 }
 
 func (e *engine) purge() error {

@@ -58,6 +58,8 @@ type engine struct {
 	yieldedAt time.Time // for yieldToLister; turn guards it
 	// lookedInArchive closes after the first try at adding the archive's list to the note.
 	lookedInArchive chan struct{}
+	// listReadIn is the history in which that last succeeded.
+	listReadIn atomic.Uint64
 	// archivedRev is the revision up to which this replica, as the leader, has put the list in the archive.
 	archivedRev atomic.Uint64
 
@@ -256,6 +258,9 @@ func (e *engine) noteStatus() {
 	old, now := e.status, e.node.Status()
 	if now.Same(old) {
 		return
+	}
+	if entry.HistoryOf(now.Term) != entry.HistoryOf(old.Term) { // A force may have lost what a list has.
+		e.repaid.Store(false)
 	}
 	e.status = now
 	e.publish(now)

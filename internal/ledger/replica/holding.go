@@ -67,6 +67,8 @@ func (e *engine) hold(ctx context.Context, quiet time.Duration) error {
 	if watch := record.Watch; watch.Epoch == epoch && e.clock.Read().Epoch == epoch {
 		e.purger.Saw(watch.Holder, e.localTime(watch.SinceMs))
 	}
+	e.purger.CheckBackup = e.asShipper(e.currentStatus().Term).CheckLog
+	e.purger.Ships = e.ships() && e.backupAge() < unknownAge
 	err = e.purger.Hold(ctx, quiet)
 	seen, seenAt := e.purger.Seen()
 	switch {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -23,19 +24,31 @@ const (
 	passOnTimeout = 5 * time.Minute
 )
 
-// list returns the replica's list of erasures. One that cannot be read has none, and noteRemovals reports it.
-func (e *engine) list() *store.Note {
-	if list, err := store.ReadNote(e.note.FS, e.note.Path); err == nil {
-		return list
+// errUnread means that a list may have something that the log lacks, so that this replica must serve no coordinator.
+var errUnread = fmt.Errorf("%w: a list of erasures has yet to be read", rpc.ErrElsewhere)
+
+// list returns the replica's list of erasures, which is empty only if there is no such file. noteRemovals reports a failure, and mends damage.
+func (e *engine) list() (*store.Note, error) {
+	list, err := store.ReadNote(e.note.FS, e.note.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(store.Note), nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnread, err)
 	}
-	return new(store.Note)
+	return list, nil
 }
 
 // missing returns what the list has and the log lacks, and notes if that is nothing.
 func (e *engine) missing() (founding uint64, missing entry.List, err error) {
 	e.noting.Lock()
 	defer e.noting.Unlock()
-	list := e.list()
+	if e.awaitsArchivedList() {
+		return 0, missing, errUnread
+	}
+	list, err := e.list()
+	if err != nil {
+		return 0, missing, err
+	}
 	if missing, err = e.store.Missing(list); errors.Is(err, store.ErrOtherLedger) {
 		err = nil
 	}
@@ -56,7 +69,10 @@ func (e *engine) repay() error {
 			return err
 		}
 		_, missing, err := e.missing()
-		if err != nil {
+		if errors.Is(err, errUnread) {
+			e.yieldToLister()
+			return err
+		} else if err != nil {
 			return e.failed(err)
 		}
 		if err := e.store.Reapply(missing, func(txn entry.Txn) error {
@@ -151,7 +167,10 @@ func (e *engine) erasures(_ *call, request []byte) ([]byte, error) {
 	if err := e.note.Readable(); err != nil {
 		return nil, fmt.Errorf("%w. Erasures that only it has would be undone: note them so that you can repeat them, delete the damaged lines, and try again", err)
 	}
-	list := e.list()
+	list, err := e.list()
+	if err != nil {
+		return nil, err
+	}
 	return json.Marshal(rpc.Erasures{Founding: list.Founding, List: list.Page(q.Skip)})
 }
 

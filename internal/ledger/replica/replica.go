@@ -58,8 +58,10 @@ type Config struct {
 	Coordinators func(Scan) ([]string, error)
 	// Revoked, if set, returns the fingerprints of the certificates that the catalog revokes.
 	Revoked func(Scan) (map[string]bool, error)
-	// Erases, if set, reports whether a listed change only erases. No other is taken from the archive.
-	Erases func(*entry.Lasting) bool
+	// Erases, if set, reports whether a listed change only erases. OnlyRevokes does the like for one write.
+	// Nothing else is taken from the archive.
+	Erases      func(*entry.Lasting) bool
+	OnlyRevokes func(entry.Write) bool
 	// Revokes is as in store.ListTrust.
 	Revokes func([]entry.Lasting, string) bool
 	Log     *slog.Logger
@@ -285,6 +287,7 @@ func (r *Replica) member() entry.Member {
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped
 		m.Packed, m.ArchiveProblem = e.store.Snapshot().Index, e.archiveProblem()
+		m.BackupUnfinished = m.Leads && e.backupUnfinished()
 		m.Purged, m.Purging = e.purgeProgress(m.Leads)
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
 		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.packProblem())

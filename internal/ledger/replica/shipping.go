@@ -123,7 +123,8 @@ func (e *engine) asShipper(term uint64) shipping.Leader {
 	return shipping.Leader{
 		Store: e.store, Archive: e.cfg.Archive, Signer: e.cfg.Identity, Term: term,
 		Entries: e.readEntries, Claim: e.purger.CheckClaim,
-		Key: func() ([]byte, error) { return e.cfg.BackupKey(e.store.Scan) },
+		Key:    func() ([]byte, error) { return e.cfg.BackupKey(e.store.Scan) },
+		Listed: e.archivedRev.Load,
 		Confirm: func() error {
 			if err := e.linearize(); err != nil || e.leadsIn(term) {
 				return err
@@ -183,6 +184,11 @@ func (e *engine) recordAgeLoop() {
 			}
 		})
 	}
+}
+
+func (e *engine) backupUnfinished() bool {
+	writer := e.shipment.writer.Load()
+	return e.ships() && (writer == nil || !writer.Whole())
 }
 
 // purgeProgress returns the revision of the last removal whose data has gone, and counts the later ones. The leader answers for the backup too.

@@ -52,7 +52,7 @@ func (w *Writer) Compact(ctx context.Context) error {
 			return err
 		}
 	}
-	if c.staged != nil && w.archived(c.staged.unarchived) && w.endFrom(c.staged) >= w.began {
+	if c.staged != nil && w.ready(c.staged) {
 		if err := w.commit(ctx); err != nil {
 			return err
 		}
@@ -65,6 +65,11 @@ func (w *Writer) Compact(ctx context.Context) error {
 	}
 	c.sweptAt = time.Now()
 	return nil
+}
+
+// ready reports whether the archive has all that a recovery from a staged base needs: its packs, its log and its key.
+func (w *Writer) ready(staged *base) bool {
+	return w.archived(staged.unarchived) && w.endFrom(staged) >= w.began && w.leader.Listed() >= w.keyRev
 }
 
 // endFrom returns the last entry that a recovery from the base would have.

@@ -75,6 +75,7 @@ func (w *Writer) readPiece(after, last uint64) (piece object, frames []byte, _ e
 		return piece, nil, err
 	}
 	piece = w.newObject(kindPiece, after, after+uint64(len(entries)))
+	piece.rev = w.series.stamp(entries[len(entries)-1])
 	for _, e := range entries {
 		piece.bytes += uint64(len(e.GetData())) + perEntry
 	}

@@ -65,13 +65,16 @@ func (w *Writer) readBack(ctx context.Context, all objects) error {
 	return nil
 }
 
+// signers are as in a recovery, where a replica's signature outlasts its certificate.
+func (l Leader) signers() identity.Signers {
+	return identity.Signers{Authorities: l.Signer.Trusted(), Revoked: func(string) bool { return false }}
+}
+
 // verify reads an object back, and deletes it if it is unsound.
 func (w *Writer) verify(ctx context.Context, o object) (size int, _ error) {
-	// As in a recovery, a replica's signature outlasts its certificate.
-	signers := identity.Signers{Authorities: w.leader.Signer.Trusted(), Revoked: func(string) bool { return false }}
 	reading, cancel := context.WithTimeout(ctx, alone.timeout(pieceBytes))
 	defer cancel()
-	sealed, err := readSigned(reading, w.leader.Archive, signers, o)
+	sealed, err := readSigned(reading, w.leader.Archive, w.leader.signers(), o)
 	if errors.Is(err, errUnsound) {
 		return 0, w.dropUnsound(ctx, o, err)
 	} else if err != nil {

@@ -55,6 +55,8 @@ type Leader struct {
 	Claim func(context.Context) (pack.Claim, error)
 	// Key returns the public half of the backup key, or nil while the catalog has none.
 	Key func() ([]byte, error)
+	// Listed returns the revision up to which the archive has the list, in which a recovery finds that key's other half.
+	Listed func() uint64
 	// Confirm returns nil once a majority has shown that no later term began before the call.
 	Confirm func() error
 }
@@ -68,8 +70,8 @@ type Writer struct {
 	leader Leader
 	series series
 	key    []byte
-	// began is the last entry that was applied when the writer was made.
-	began uint64
+	// began is the last entry that was applied when the writer was made, and keyRev a revision that has its key.
+	began, keyRev uint64
 	// shippingAfter is where the pieces that ShipLog is putting begin, and otherwise idle.
 	shippingAfter atomic.Uint64
 
@@ -90,6 +92,7 @@ func NewWriter(ctx context.Context, leader Leader) (w *Writer, err error) {
 	if w.series, w.key, err = leader.series(ctx); err != nil {
 		return nil, err
 	}
+	w.keyRev = leader.Store.Applied().Rev
 	_, err = w.list(ctx)
 	return w, err
 }
@@ -104,9 +107,19 @@ func (l Leader) series(ctx context.Context) (series, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	claim, err := l.Claim(ctx)
-	// No series may rest on an authority that is about to be revoked.
+	return series{turn: max(claim.Turn, 1), history: claim.History, keys: l.hashKeys(key)}, key, err
+}
+
+// hashKeys takes in the authority, since no series may rest on one that is about to be revoked.
+func (l Leader) hashKeys(key []byte) uint64 {
 	sum := sha256.Sum256(slices.Concat(key, l.Signer.Certificate().AuthorityKeyId))
-	return series{turn: max(claim.Turn, 1), history: claim.History, keys: binary.BigEndian.Uint64(sum[:])}, key, err
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Whole reports whether the series has a base, and is under the leader's present keys.
+func (w *Writer) Whole() bool {
+	key, err := w.leader.Key()
+	return err == nil && w.leader.hashKeys(key) == w.series.keys && w.Reach() > 0
 }
 
 // checkSeries comes before each change to the archive.

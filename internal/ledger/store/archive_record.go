@@ -23,6 +23,8 @@ type ArchiveRecord struct {
 	HeldAt  uint64 `json:"held_at,omitzero"`
 	// BehindSinceMs is the time of the oldest entry that the backup lacked when it fell behind. It is 0 while the backup keeps up.
 	BehindSinceMs int64 `json:"behind_since_ms,omitzero"`
+	// ListRead is the last restore or force after which the ledger has taken what it lacked from the archive's list.
+	ListRead entry.History `json:"list_read,omitzero"`
 	// Watch is the last wait for the holder of an earlier epoch to stand still.
 	Watch HolderWatch `json:"watch,omitzero"`
 }

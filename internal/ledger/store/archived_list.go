@@ -51,6 +51,8 @@ type ListArchiver struct {
 	recountedAt         time.Time
 	// readBack counts the pieces that have been read back, in turn.
 	readBack int
+	// turn is that of the claim under which the last piece was put, and retiredIn the last in which RetireAbandoned finished.
+	turn, retiredIn uint64
 }
 
 // A listPiece is an object as it was put. Its start has the signature of all of it.
@@ -129,9 +131,11 @@ func (a *ListArchiver) put(ctx context.Context, note *Note, upTo uint64) error {
 	if err != nil {
 		return err
 	}
-	if _, err := a.Purger.CheckClaim(ctx); err != nil {
-		return err
+	claim, refusal := a.Purger.CheckClaim(ctx)
+	if refusal != nil {
+		return refusal
 	}
+	a.turn = max(claim.Turn, 1)
 	if err := archive.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
 		return fmt.Errorf("put the list of erasures in the archive: %w", err)
 	}

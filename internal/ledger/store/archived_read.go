@@ -7,11 +7,22 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
+	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/pki/identity"
 )
+
+const (
+	listReadsAtOnce = 16
+	// A new leader writes the whole list again, and then deletes up to listPieces objects, one by one.
+	listReadTries, listReadPause = 60, 500 * time.Millisecond
+)
+
+var errListChanged = errors.New("the archive's list keeps changing while it is read: try again")
 
 // ListTrust is what a reader of the archive's list knows from elsewhere.
 type ListTrust struct {
@@ -52,25 +63,39 @@ func ReadArchivedList(ctx context.Context, archive pack.Archive, founding uint64
 	return list, append(faults, gaps(objects, founding)...), err
 }
 
-func readListObjects(ctx context.Context, archive pack.Archive, founding uint64, signers identity.Signers) (objects []*listObject, _ error) {
+func readListObjects(ctx context.Context, archive pack.Archive, founding uint64, signers identity.Signers) ([]*listObject, error) {
+	for tries := 1; ; tries++ {
+		objects, err := readListOnce(ctx, archive, founding, signers)
+		if !errors.Is(err, errListChanged) || tries == listReadTries {
+			return objects, err
+		}
+		if err := sleep.For(ctx, listReadPause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func readListOnce(ctx context.Context, archive pack.Archive, founding uint64, signers identity.Signers) (objects []*listObject, _ error) {
 	names, err := archive.List(ctx, fmt.Sprintf(listPrefix, founding))
 	if err != nil {
 		return nil, fmt.Errorf("list the archive: %w", err)
 	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
+	slices.Sort(names)
+	objects = make([]*listObject, len(names))
+	return objects, parallel.Try(listReadsAtOnce, names, func(i int, name *string) error {
 		var content []byte
-		object, size, err := archive.Open(ctx, name)
-		if errors.Is(err, fs.ErrNotExist) { // A whole list has taken its place.
-			return nil, fmt.Errorf("%s has just left the archive: try again", name)
-		} else if err == nil {
+		object, size, err := archive.Open(ctx, *name)
+		if err == nil {
 			content, err = io.ReadAll(io.NewSectionReader(object, 0, size))
 		}
-		if err != nil {
-			return nil, fmt.Errorf("read %s in the archive: %w", name, err)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pack.ErrReplaced) {
+			return errListChanged
+		} else if err != nil {
+			return fmt.Errorf("read %s in the archive: %w", *name, err)
 		}
-		objects = append(objects, openListObject(name, content, founding, signers))
-	}
-	return objects, nil
+		objects[i] = openListObject(*name, content, founding, signers)
+		return nil
+	})
 }
 
 func openListObject(name string, content []byte, founding uint64, signers identity.Signers) *listObject {

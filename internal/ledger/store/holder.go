@@ -18,7 +18,7 @@ import (
 var ErrAhead = fmt.Errorf("%w with the archive's holder", ErrBehind)
 
 // ErrParted means that the ledger is a clone of the archive's holder, or has been rolled back.
-var ErrParted = errors.New("the archive's holder has entries that this ledger lacks, so this is a clone, or was started from older disks: " + TakeOver)
+var ErrParted = errors.New("the archive has entries that this ledger lacks, so this is a clone, or was started from older disks: " + TakeOver)
 
 // checkHolder returns the archive's holder, if this ledger has all that it has committed under the claim.
 // used says that some ledger has changed the archive.
@@ -92,12 +92,20 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 	}
 	mark, epoch := p.store.Mark(), p.store.Applied().Epoch
 	p.Saw(held, time.Now())
-	if held.Seldom {
+	writeEvery := quiet * seldom / 3
+	if held.Seldom && held.Ships && p.CheckBackup != nil { // Its backup would show within seconds that it still runs.
+		quiet *= 2
+	} else if held.Seldom {
 		quiet *= seldom
 	}
 	afresh := held.Founding != 0 && held.Epoch != epoch
 	if epoch == 0 || mark.Index == 0 || mark.History() != claim.History {
 		return ErrBehind
+	}
+	if held.Epoch != epoch && p.CheckBackup != nil {
+		if err := p.CheckBackup(ctx, claim); err != nil {
+			return err
+		}
 	}
 	if held.Founding == 0 || !afresh && held.Index >= p.store.copiedBefore.Load() {
 		if err := p.store.AdoptPlace(); err != nil {
@@ -109,7 +117,7 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 		return ErrCopied
 	case afresh && stood < quiet:
 		return ErrWatching
-	case held.Mark() == mark || held.Seldom && stood < quiet/3:
+	case held.Mark() == mark || held.Seldom && !afresh && stood < writeEvery:
 		return nil
 	}
 	founding, err := p.store.Term(1)
@@ -117,6 +125,7 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 		return err
 	}
 	holder := pack.Holder{Founding: founding, Turn: max(claim.Turn, 1), Epoch: epoch, Term: mark.Term, Index: mark.Index, TimeMs: mark.TimeMs}
+	holder.Ships = p.Ships
 	return holder.Write(ctx, p.store.opts.Archive)
 }
 

@@ -1,11 +1,15 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/protocol/redaction"
 )
 
@@ -126,4 +130,37 @@ func TestALateRemovalCoversTheVerdictsOfItsOwnHistory(t *testing.T) {
 		l.takeLate(removal)
 		require.Empty(t, l.unremoved(), "an %s that names no history goes by its numbers", kind)
 	}
+}
+
+func TestALateExpiryIsNotCutOnAReadThatFailed(t *testing.T) {
+	t.Parallel()
+	lost := newLedgerOfOneVerdict(t)
+	lost.startAt(aheadMs)
+	lost.save(entry.KindSave, "ann ahead")
+	expiry := lost.removalOfAll()["expiry"]
+	expiry.MadeIn = 0 // as at cluster version 1
+	expiry.AtMs = recoveredMs - 1
+
+	archive := new(packtest.Archive)
+	l := newForcedLedger(t, archive)
+	l.startAt(recoveredMs - 1000)
+	l.save(entry.KindSave, "ann kept")
+	l.restoreAt(recoveredMs)
+	l.save(entry.KindSave, "ann restored")
+	for saved := l.Applied().Index; l.Snapshot().Index < saved; {
+		l.timeMs += 60_000
+		l.commit(saves(l.timeMs))
+		if l.Snapshot().Index == 0 {
+			_, err := pack.Claim{Turn: 1, History: recoveredMs}.Make(t.Context(), archive)
+			require.NoError(t, errors.Join(err, pack.EnsureHolder(t.Context(), archive, 1)))
+		}
+		require.NoError(t, shrinkIn(t.Context(), l.Store, recoveredMs))
+	}
+	archive.Fault.Store(new(func(context.Context) error { return errors.New("the bucket is down") }))
+	missing, err := l.Missing(&Note{Founding: 1, List: entry.List{Removals: []entry.Removal{expiry}}})
+	require.NoError(t, err)
+	require.Empty(t, missing.Removals)
+	archive.Fault.Store(nil)
+	l.takeLate(expiry)
+	require.Equal(t, []string{"ann restored"}, l.unremoved())
 }

@@ -23,6 +23,11 @@ import (
 // Purge, Recheck and RecheckDoubts belong to one goroutine, and Archive to another. Each works in jobs of one pack,
 // so neither waits for the other unless both want the same pack.
 type Purger struct {
+	// CheckBackup, if set, fails if the archive's backup has entries that this ledger lacks. It is for Hold's goroutine.
+	CheckBackup func(context.Context, pack.Claim) error
+	// Ships, for the same goroutine, says that this ledger's backup is up to date.
+	Ships bool
+
 	store *Store
 	// changing is held by all who change the snapshot or the folder of packs.
 	changing sync.Locker

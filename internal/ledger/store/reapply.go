@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/steady"
 )
 
@@ -35,14 +36,15 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 			continue // No ledger made it, and it could not be applied.
 		}
 		r = r.Whole()
+		late := &lateReads{Store: s, reads: s.ReadsUntil(ctx)}
 		if cut, reaches := beforeLaterHistories(r, beginnings); reaches {
 			r = cut
 		} else if r.Expiry() {
 			switch head, err := s.Head(r.Tenant); {
 			case err != nil:
 				return missing, err
-			case s.coversLaterVerdicts(ctx, &r):
-				earlier, _ := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, ToMs: r.AtMs, Limit: 1})
+			case late.coversLaterVerdicts(&r):
+				earlier, _ := late.latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, ToMs: r.AtMs, Limit: 1})
 				if len(earlier.Saved) == 0 {
 					continue
 				}
@@ -50,18 +52,38 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 			case r.UpTo > head.Seq: // The chain goes on from what was kept.
 				r = r.CutTo(head.Seq, head.Chain)
 			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs): // Its last verdict may have been lost.
-				last := s.lastExpiring(ctx, &r)
+				last := late.lastExpiring(&r)
 				if last.Seq <= head.Expired {
 					continue
 				}
 				r = r.CutTo(last.Seq, last.Chain)
 			case head.Expired < r.UpTo && r.UpTo < head.Seq && entry.NumberedAfterRecovery(head.Seq):
-				r = s.outOfGap(ctx, r, head)
+				r = late.outOfGap(r, head)
 			}
+		}
+		if late.failure != nil {
+			s.opts.Log.Warn("an expiry that a recovery lost is left to the tenant's next one, since its verdicts cannot be read", "tenant", r.Tenant, "error", late.failure)
+			continue
 		}
 		missing.Removals = append(missing.Removals, r)
 	}
 	return missing, nil
+}
+
+// lateReads decide where one late expiry ends. That cannot be undone, so it must rest on no read that failed.
+type lateReads struct {
+	*Store
+	reads Reads
+	// failure is set by such a read. A pack that has gone is none, since the expiry may have deleted it.
+	failure error
+}
+
+func (s *lateReads) latest(q entry.Query) (entry.Page, error) {
+	page, err := s.reads.Latest(q)
+	if err != nil && !pack.Lost(err) {
+		s.failure = err
+	}
+	return page, err
 }
 
 // beforeLaterHistories cuts down a removal whose numbers reach into a history that this ledger began after the removal's own.
@@ -85,18 +107,18 @@ func beforeLaterHistories(r entry.Removal, beginnings []steady.Step) (cut entry.
 
 // coversLaterVerdicts reports whether an expiry's numbers take in verdicts that were saved after it was made. It is for
 // those that the order of histories cannot place: of cluster version 1, or of a history that a wrong clock named.
-func (s *Store) coversLaterVerdicts(ctx context.Context, r *entry.Removal) bool {
+func (s *lateReads) coversLaterVerdicts(r *entry.Removal) bool {
 	if !entry.NumberedAfter(r.UpTo, r.AtMs) {
 		return false
 	}
-	last, _ := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}) // A pack that has gone is an old one.
+	last, _ := s.latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}) // A pack that has gone is an old one.
 	return len(last.Saved) > 0 && last.Saved[0].TimeMs >= r.AtMs && last.Saved[0].Chain != r.Chain
 }
 
 // outOfGap cuts down an expiry that ends in a gap of this log's numbers, since it was made in another history.
 // If the log cannot be read there, the expiry has most likely deleted that pack, and stays as it is.
-func (s *Store) outOfGap(ctx context.Context, r entry.Removal, head entry.Head) entry.Removal {
-	switch page, err := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}); {
+func (s *lateReads) outOfGap(r entry.Removal, head entry.Head) entry.Removal {
+	switch page, err := s.latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}); {
 	case len(page.Saved) > 0 && page.Saved[0].Seq < r.UpTo:
 		return r.CutTo(page.Saved[0].Seq, page.Saved[0].Chain)
 	case len(page.Saved) == 0 && err == nil && !page.More:
@@ -110,7 +132,7 @@ const lateReadTimeout = 2 * time.Second
 
 // lastExpiring returns the number and chain of the last verdict here that an expiry covers, or zeros if it finds none.
 // It reads a pack only if it must, since the expiry may have deleted that from the archive.
-func (s *Store) lastExpiring(ctx context.Context, r *entry.Removal) entry.Saved {
+func (s *lateReads) lastExpiring(r *entry.Removal) entry.Saved {
 	snap, spanned := s.Snapshot(), false
 	for i := range snap.Packs {
 		for _, span := range snap.Packs[i].Spans {
@@ -121,7 +143,7 @@ func (s *Store) lastExpiring(ctx context.Context, r *entry.Removal) entry.Saved 
 			}
 		}
 	}
-	if page, _ := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}); len(page.Saved) > 0 {
+	if page, _ := s.latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}); len(page.Saved) > 0 {
 		return page.Saved[0]
 	} else if spanned {
 		return entry.Saved{Seq: r.UpTo, Chain: r.Chain}

@@ -32,6 +32,9 @@ type Keys struct {
 	Readers map[string][]byte `json:"readers"`
 	// Recovery is the public half of the operator's RecoverySecret. A cluster of 0.1.1 has none at first.
 	Recovery *api.RecoveryKey `json:"recovery,omitzero"`
+	// BackupSalt and EarlierBackupSecrets are kept by RenewBackupSecret, from cluster version 3.
+	BackupSalt           []byte   `json:"backup_salt,omitzero"`
+	EarlierBackupSecrets [][]byte `json:"earlier_backup_secrets,omitzero"`
 }
 
 // A Key is one shared secret.

@@ -77,7 +77,7 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("GET /v1/in-service", web.AnyKey, s.inService)
 	rt.JSON("POST /v1/join-tokens", api.ScopeAdmin, s.invite)
 	rt.JSON("GET /v1/join-tokens", api.ScopeAdmin, s.invitations)
-	rt.JSON("DELETE /v1/join-tokens/{name}", api.ScopeAdmin, s.revokeInvitation)
+	rt.JSON("DELETE /v1/join-tokens/{name}", api.ScopeAdmin, web.OnceArchived(s.revokeInvitation))
 	rt.JSON("PUT /v1/nodes/{name}", api.ScopeAdmin, s.editNode)
 	rt.JSON("DELETE /v1/nodes/{name}", api.ScopeAdmin, web.OnceArchived(s.removeNode))
 	rt.JSON("POST /v1/nodes/{name}/rotate", api.ScopeAdmin, s.rotateNode)

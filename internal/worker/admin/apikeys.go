@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"regioncheck/api"
@@ -60,6 +61,15 @@ func checkAPIKey(wanted api.NewAPIKey) error {
 	return nil
 }
 
+// checkEndsWithCaller refuses to make a key that would outlast the one that asks for it. The zero time is never.
+func checkEndsWithCaller(r *web.Request, expires time.Time) error {
+	own := r.Key.Expires
+	if own.IsZero() || !expires.IsZero() && !expires.After(own) {
+		return nil
+	}
+	return api.Refuse(api.CodeForbidden, "this admin key expires at %s, and can make only keys that expire by then", own.UTC().Format(time.RFC3339))
+}
+
 var limitedKeys = version.Since(version.V2, "the feed, and API keys that expire or only drain")
 
 // checkLimits refuses a key whose regions or expiry would not hold.
@@ -89,7 +99,7 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 		return nil, err
 	}
 	wanted.Tenant = cmp.Or(wanted.Tenant, r.Tenant)
-	if err := checkAPIKey(wanted); err != nil {
+	if err := cmp.Or(checkAPIKey(wanted), checkEndsWithCaller(r, wanted.ExpiresAt)); err != nil {
 		return nil, err
 	}
 	secret := catalog.NewSecret(APIKeyPrefix)
@@ -112,6 +122,7 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 			tx.Describe("created the admin key %s", hash[:catalog.IDDigits])
 		}
 		tx.Describe("created the API key %s", hash[:catalog.IDDigits])
+		catalog.MakeRoomForAPIKey(tx)
 		catalog.APIKeys.Put(tx, hash, key)
 		created := describeAPIKey(hash, &key)
 		created.Secret = secret

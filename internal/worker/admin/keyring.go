@@ -10,6 +10,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/pki/sig"
@@ -116,7 +117,11 @@ func (s *service) revokeKey(r *web.Request) (any, error) {
 		}
 		switch {
 		case key.Kind == api.KeyAuthority:
-			return s.waitForNodes(r, snapshot, "to get a new certificate", func(n *enrol.Node) bool { return n.InUse.Authority == key.ID })
+			err := s.waitForNodes(r, snapshot, "to get a new certificate", func(n *enrol.Node) bool { return n.InUse.Authority == key.ID })
+			if err != nil {
+				return err
+			}
+			return s.waitForBackup(r)
 		case forced(r):
 			return nil
 		case key.Kind == api.KeySealing:
@@ -126,6 +131,19 @@ func (s *service) revokeKey(r *web.Request) (any, error) {
 				"verdicts and exports that this key signed would stop verifying: revoke it only if it has leaked, with force")
 		}
 	})
+}
+
+// waitForBackup returns retry-later while the only whole backup may be signed under a retired authority. No recovery would
+// trust it after that one's revocation, so force does not pass over this.
+func (s *service) waitForBackup(r *web.Request) error {
+	status, err := s.Replicas.Status(r.Context())
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Leads && !m.BackupUnfinished }) {
+		return nil
+	}
+	return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for the archive's backup to be written again under the new authority")
 }
 
 // waitForNodes returns retry-later, with some names, while any node is behind. Force passes over

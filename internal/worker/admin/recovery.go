@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"time"
+
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
@@ -11,6 +13,9 @@ import (
 func (s *service) setRecoveryKey(r *web.Request) (any, error) {
 	var key api.RecoveryKey
 	if err := r.Decode(&key, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	if err := checkEndsWithCaller(r, time.Time{}); err != nil {
 		return nil, err
 	}
 	return s.changeKeys(r, done{}, func(_ *catalog.Snapshot, keys *keyring.Keys) error {

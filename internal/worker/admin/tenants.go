@@ -60,6 +60,9 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(countries) > 0 || settings.Closed != nil && *settings.Closed {
+		r.AnswerOnceArchived()
+	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		tenant, exists := catalog.Tenants.Read(tx, name)
 		for other := range catalog.Tenants.All(tx.Snapshot(), "") {

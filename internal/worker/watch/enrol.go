@@ -101,6 +101,9 @@ func (s *Service) patchServer(r *web.Request) (any, error) {
 	if err := r.Decode(&edit, api.MaxCheckBytes); err != nil {
 		return nil, err
 	}
+	if edit.Key != "" {
+		r.AnswerOnceArchived()
+	}
 	return s.changeFor(r, func(c *change) (any, error) {
 		old, err := c.find(r.PathValue("name"))
 		if err != nil {
