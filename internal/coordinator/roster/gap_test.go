@@ -96,19 +96,32 @@ func TestAShortStallHidesNoLongCut(t *testing.T) {
 }
 
 func TestASoleCoordinatorTellsLostBeatsFromLateOnes(t *testing.T) {
-	for lost, want := range map[bool]api.Discard{true: api.DiscardDown, false: ""} {
+	for _, c := range []struct {
+		silence time.Duration
+		lost    bool
+		want    api.Discard
+	}{
+		{time.Second, false, ""},
+		{time.Second, true, api.DiscardDown},
+		{1500 * time.Millisecond, false, api.DiscardDown},
+		{10 * time.Second, false, api.DiscardDown},
+		{10 * time.Second, true, api.DiscardDown},
+	} {
 		r := newRig(t, 5)
 		before := r.lease(r.fleet[0])
-		r.cutOff()
+		r.silenceAll(true)
+		r.run(c.silence)
+		require.False(t, r.Ready())
 		for _, f := range r.fleet {
-			for late := f.status; !lost && late.Clock < r.clock-f.born; late.Clock += beat.Interval {
+			for late := f.status; !c.lost && late.Clock < r.clock-f.born; late.Clock += beat.Interval {
 				require.NoError(t, r.hear(f.Member, f.stream, beat.Beat{Status: late, Round: f.round}))
 			}
 		}
 		r.silenceAll(false)
 		r.run(beat.Interval)
 		require.True(t, r.Ready())
-		require.Equal(t, want, r.fleet[0].since(before))
+		require.Equal(t, c.want, r.fleet[0].since(before), c)
+		require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
 	}
 }
 

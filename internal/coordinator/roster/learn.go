@@ -21,7 +21,7 @@ type told struct {
 	findings []finding
 }
 
-// A gap is a time whose beats were lost, not just late, while this coordinator blamed nobody. Either end may have been
+// A gap is a time whose beats were lost, or late by delayLimit, while this coordinator blamed nobody. Either end may have been
 // cut off. Only another coordinator that heard the verifier throughout can show that it was not.
 type gap struct {
 	began time.Duration // on the roster's clock

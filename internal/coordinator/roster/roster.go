@@ -32,6 +32,8 @@ const (
 	// silenceLimit is how overdue a verifier's beat must be for it to be given
 	// up. It is well over the other two, so a grace period comes first.
 	silenceLimit = 400 * time.Millisecond
+	// delayLimit is how overdue a beat must be to show a partition, though none is lost. Any cut of 1.5 s reaches it.
+	delayLimit = 1500*time.Millisecond - beat.IdleInterval
 	// A grace period ends when all have answered, when nobody new has for
 	// gracePeriodQuiet, or gracePeriodLimit after the first answer. The quiet time
 	// covers a verifier's failed attempt to connect and its next one.

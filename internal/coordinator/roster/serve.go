@@ -204,6 +204,11 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		v.missed, r.ask = true, nil
 		m.gap = gap{began: cmp.Or(m.gap.began, now-lost), until: b.Clock, running: m.gap.running || r.ranThrough(m, lost, now)}
 	}
+	if silent := now - v.heardAt; v.present && v.overdue(now) >= delayLimit && !r.Ready() { // Its beats may all come, late.
+		m.gap.began = cmp.Or(m.gap.began, v.heardAt)
+		m.gap.until = max(m.gap.until, v.Clock+v.overdue(now))
+		m.gap.running = m.gap.running || r.ranThrough(m, silent, now)
+	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
 		b.StalledUntil = max(b.StalledUntil, v.StalledUntil) // and a datagram can overtake a beat
 		v.Status, v.wall, v.heardAt = b.Status, b.Wall, now
