@@ -165,7 +165,7 @@ func (r *Registry) dropReader(tx *catalog.Tx, name string) error {
 }
 
 // RevokeVerifier removes a verifier, and revokes and returns its listings, by id. It also works on one that has been
-// retired, whose listings are all that is left.
+// retired, whose listings are all that is left, and on one that is only invited.
 func (r *Registry) RevokeVerifier(tx *catalog.Tx, name string) (map[string]catalog.Listing, error) {
 	revoked := map[string]catalog.Listing{}
 	for id, found := range catalog.Listings.All(tx.Snapshot(), "") {
@@ -176,7 +176,8 @@ func (r *Registry) RevokeVerifier(tx *catalog.Tx, name string) (map[string]catal
 			revoked[id] = listing
 		}
 	}
-	if len(revoked) == 0 {
+	invited := dropTokens(tx, func(t *token) bool { return t.Spec.Name == name && t.Spec.Role == string(identity.Verifier) })
+	if len(revoked) == 0 && !invited {
 		return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
 	}
 	tx.VoidJudgements()
