@@ -78,3 +78,18 @@ func TestAVerifierThatIsBackOnProbationIsSurveyedAtOnce(t *testing.T) {
 	})
 	w.await(catalog.Active, "Sofia")
 }
+
+func TestClocksThatWereAheadPostponeNoSurvey(t *testing.T) {
+	w := settled(t)
+	var misdatedMs int64
+	w.update(func(tx *catalog.Tx) {
+		a, _ := appointments.Read(tx, "Sofia")
+		misdatedMs = a.DueMs + (72 * time.Hour).Milliseconds()
+		a.DueMs = misdatedMs
+		appointments.Put(tx, "Sofia", a)
+	})
+	require.Eventually(t, func() bool {
+		a, _ := appointments.Get(w.catalog.Snapshot(), "Sofia")
+		return a.DueMs != misdatedMs
+	}, patience, poll)
+}

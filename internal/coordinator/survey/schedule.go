@@ -47,6 +47,12 @@ func (a *appointment) isFor(m *member, run uint64) bool {
 	return a.Listing == m.listing && a.Run == run && (m.Standing == catalog.Active || a.RetryMs <= longestProbationRetry.Milliseconds())
 }
 
+// isAhead reports whether the appointment has yet to fall due. One that is much further off than its wait was made while
+// the ledger's clock was ahead, and is due at once.
+func (a *appointment) isAhead(nowMs int64) bool {
+	return nowMs < a.DueMs && a.DueMs-nowMs <= a.RetryMs+2*claimLife.Milliseconds()
+}
+
 // due returns as many verifiers that are up and due as can be surveyed well within a claim. Those on
 // probation come first, then those that have changed, and otherwise there is no fixed order.
 func (f *fleet) due(s *catalog.Snapshot, nowMs int64) []*member {
@@ -56,7 +62,7 @@ func (f *fleet) due(s *catalog.Snapshot, nowMs int64) []*member {
 		a, booked := appointments.Get(s, name)
 		same := booked && a.isFor(m, run)
 		switch {
-		case !up || same && nowMs < a.DueMs:
+		case !up || same && a.isAhead(nowMs):
 		case m.Standing != catalog.Active:
 			waiting = append(waiting, m)
 		case same:
