@@ -14,6 +14,7 @@ import (
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/replica"
 )
 
 var errLeaderless = &exitError{code: exitNo, message: "no leader confirmed the backup's last run, so it may lack verdicts that were returned before then. " +
@@ -112,6 +113,9 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		to := backup.Target{
 			FS: vfs.Default, Dir: data, Replica: self, Version: replicas.Version(), Archive: losses.archive,
 			Removals: noted, BeforeRemovals: install.CountWatched, Use: losses.fit(cmd.Context(), folder),
+		}
+		if to.After, err = replica.LastHistory(vfs.Default, folder); err != nil {
+			return err
 		}
 		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
 		if err == nil {

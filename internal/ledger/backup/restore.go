@@ -54,6 +54,8 @@ type Target struct {
 	Removals *store.Note
 	// BeforeRemovals, if set, is given the backup's content before the list erases any of it, or lets any expire. It may change the catalog.
 	BeforeRemovals func(context.Context, *Content)
+	// After is a history that the new one must replace, though the backup is from before it and the clock may be behind it.
+	After entry.History
 	// Version is the least cluster version of the new ledger. The list may need it, if the backup is from before an upgrade.
 	Version version.Cluster
 	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the replicas.
@@ -147,7 +149,7 @@ func (r *restorer) finish(ctx context.Context, to Target, unconfirmed []*raftpb.
 	if len(unconfirmed) > 0 {
 		latest = position(unconfirmed[len(unconfirmed)-1])
 	}
-	r.state = consensus.Restore(latest.History(), time.Now(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	r.state = consensus.Restore(max(latest.History(), to.After), time.Now(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	restored.History = entry.HistoryOf(r.state.Term)
 	// The empty entry is where the catalog's revisions jump.
 	first := &raftpb.Entry{Term: new(r.state.Term), Index: new(latest.Index + 1)}
