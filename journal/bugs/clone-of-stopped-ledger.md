@@ -1,6 +1,6 @@
 # A clone of a ledger that had not run since the copy erased in the real archive
 
-**Found by** the developer of the backup fixes. **Fixed for copies of files, and for folders of 0.4.0. No fix is possible for images of disks.**
+**Found by** the developer of the backup fixes. **Fixed for copies of files, and for folders of 0.4.0. Open for images of disks, which cannot be told from the original.**
 
 **How it showed.** The cluster is stopped and copied. The copy starts, waits 30 s, takes the archive over, and an erasure in it rewrites the only copy.
 

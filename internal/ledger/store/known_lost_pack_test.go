@@ -1,0 +1,30 @@
+//go:build known
+
+package store
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+)
+
+func TestKnownALostPackHoldsUpNoOtherTenantsPurge(t *testing.T) {
+	l := newIndexed(t)
+	l.fill(2)
+	require.NoError(t, l.settle())
+	l.archive.Objects.Delete(l.Snapshot().Packs[0].Name())
+	ofSouth := entry.Removal{ID: "south", Tenant: "south", Subject: entry.SubjectHash("south", "ann"), UpTo: 1, AtMs: l.Applied().TimeMs}
+	kv, err := ofSouth.KV()
+	require.NoError(t, errors.Join(err, l.txn(entry.Txn{Put: []entry.KV{kv}})))
+	l.remove("bettor 0.", len(l.wagers))
+	require.True(t, pack.Lost(l.settle()))
+	purger := l.NewPurger(new(sync.Mutex), in(founding))
+	require.True(t, pack.Lost(purger.Purge(t.Context())))
+	knowntest.Fails(t, "lost-pack-blocks-all-purges", func(t require.TestingT) { require.Equal(t, 1, purger.Pending()) })
+}
