@@ -112,7 +112,12 @@ func (b *bucket) current(name string) version { return version{bucket: b, key: b
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	if strings.HasPrefix(name, backupPrefix) && b.versioned.Load() {
 		// Deleting by version leaves no delete marker, which every later listing of versions would have to pass.
-		if info, err := b.current(name).stat(ctx); err == nil && (version{b, b.key(name), info.VersionID}).Delete(ctx) == nil {
+		switch info, err := b.current(name).stat(ctx); {
+		case missing(err): // Some stores go on listing an object from before versioning, under any number of markers.
+			return pack.DeleteEarlier(ctx, b, name)
+		case err != nil:
+			return err
+		case (version{b, b.key(name), info.VersionID}).Delete(ctx) == nil:
 			return nil
 		}
 	}

@@ -156,6 +156,9 @@ func (e *engine) scrub(info *pack.Info) error {
 	ctx, cancel := context.WithTimeout(e.ctx, store.WholePackTimeout)
 	defer cancel()
 	err := e.store.Packs().Check(ctx, info)
+	if _, wasLost := e.packing.lost.Load(info.Name()); wasLost && err == nil && e.cfg.Archive != nil {
+		e.purger.PurgeAgain() // It has come from a copy, perhaps with others that no read had missed.
+	}
 	if e.store.Removals().Expired(info.Spans...) {
 		err = nil // any replica may have deleted it
 	}

@@ -195,11 +195,15 @@ func (e *engine) chunk(_ *call, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, entry.ErrInvalid
 	}
-	// Whoever only looks at the snapshot, however often, leaves time for packing.
+	chunk, err := store.SourceAt(e.cfg.FS, e.cfg.Dir)(name, offset)
+	if err != nil {
+		return nil, err
+	}
+	// Whoever only looks at the snapshot, or asks for what is not here, leaves time for packing.
 	if name != store.SnapshotFile || time.Since(*e.servedAt.Load()) > 2*servingPause {
 		e.servedAt.Store(new(time.Now()))
 	}
-	return store.SourceAt(e.cfg.FS, e.cfg.Dir)(name, offset)
+	return chunk, nil
 }
 
 // takeSnapshot reports whether the node has accepted the leader's snapshot, and so is about to stop.

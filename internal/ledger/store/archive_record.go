@@ -48,11 +48,16 @@ func (s *Store) ArchiveRecord() (r ArchiveRecord, rev uint64, _ error) {
 	if err != nil || row.Rev == 0 {
 		return r, 0, err
 	}
-	if len(row.Value) == 0 || row.Value[0] != 1 {
-		return r, 0, errors.New("the ledger's record of its archive needs a newer version of this program")
-	}
-	err = json.Unmarshal(row.Value[1:], &r)
+	r, err = decodeArchiveRecord(row.Value)
 	return r, row.Rev, err
+}
+
+func decodeArchiveRecord(value []byte) (r ArchiveRecord, _ error) {
+	if len(value) == 0 || value[0] != 1 {
+		return r, errors.New("the ledger's record of its archive needs a newer version of this program")
+	}
+	err := json.Unmarshal(value[1:], &r)
+	return r, err
 }
 
 // Row returns one entry of the catalog, or the zero value.

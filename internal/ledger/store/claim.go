@@ -104,8 +104,11 @@ func (s *Store) inherit(snap *Snapshot) error {
 	} else if len(aside) > 0 {
 		snap.Purged = min(snap.Purged, own.Purged)
 	}
-	if s.opts.Archive == nil || len(own.Packs) == 0 {
+	if s.opts.Archive == nil {
 		return nil
+	}
+	if len(own.Packs) == 0 {
+		return s.doubtPurgedElsewhere(snap)
 	}
 	list, err := snap.Removals()
 	removals, listed := pack.NewRemovals(list), map[[32]byte]bool{}

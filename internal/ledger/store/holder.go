@@ -141,15 +141,8 @@ func (s *Store) noteAddress() error {
 	if noted, err := disklog.ReadFile(s.opts.FS, s.path(addressFile)); string(noted) == address || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if s.Snapshot().Purged > 0 {
-		snap, err := s.wholeSnapshot()
-		if err != nil {
-			return err
-		}
-		snap.Purged = 0
-		if err := s.replaceSnapshot(snap); err != nil {
-			return err
-		}
+	if err := s.forgetArchivePurged(); err != nil {
+		return err
 	}
 	return disklog.WriteFile(s.opts.FS, s.path(addressFile), []byte(address))
 }

@@ -18,16 +18,21 @@ const (
 	// A page ends after so many blocks. Opening a pack counts as packCost of them.
 	pageBlocks = 64
 	packCost   = 4
+	// pageTime ends a page that has got anywhere. On a slow archive it would otherwise outlast its request, at every try.
+	pageTime = 2 * time.Second
 )
 
 // Reads are a store's reads of verdicts for one caller.
 type Reads struct {
 	store *Store
 	ctx   context.Context
+	began time.Time // zero for reads that serve no request
 }
 
 // ReadsUntil returns reads that end with a context, and work in its turns: see package spare.
-func (s *Store) ReadsUntil(ctx context.Context) Reads { return Reads{s, ctx} }
+func (s *Store) ReadsUntil(ctx context.Context) Reads { return Reads{s, ctx, time.Now()} }
+
+func (rs Reads) overdue() bool { return !rs.began.IsZero() && time.Since(rs.began) > pageTime }
 
 func (rs Reads) usePack(info *pack.Info, use func(*pack.Reader) error) error {
 	return rs.waiting(func(ctx context.Context) error { return rs.store.packs.Use(ctx, info, use) })
@@ -129,7 +134,7 @@ func (r *reader) pass(span pack.Span) {
 
 // afford ends the page if it is full, or has cost too much.
 func (r *reader) afford(cost int) bool {
-	r.page.More = !r.hasRoom() || r.cost >= pageBlocks
+	r.page.More = !r.hasRoom() || r.cost >= pageBlocks || r.page.Next != r.enteredPacksAt && r.overdue()
 	r.cost += cost
 	return !r.page.More
 }
@@ -139,6 +144,7 @@ func (r *reader) readPacks(snap *Snapshot) error {
 	if !r.back && r.page.Next >= snap.heads[r.query.Tenant].seq {
 		return nil
 	}
+	r.enteredPacksAt = r.page.Next
 	f, err := r.newFinder(snap)
 	if err != nil {
 		return err

@@ -56,6 +56,9 @@ type Purger struct {
 	// done is the snapshot that a whole pass last succeeded for, and doneRev its last removal.
 	done    atomic.Pointer[Snapshot]
 	doneRev atomic.Uint64
+	// again asks for every removal to be purged once more. distrusting is set from then until a pass has done that.
+	again       atomic.Bool
+	distrusting bool
 	// seen is the archive's holder as Hold last read it, and seenAt when it first did.
 	seen   pack.Holder
 	seenAt time.Time
@@ -135,6 +138,9 @@ func (p *Purger) locked(change func() error) error {
 
 // Purge makes one pass over all that may hold removed data. It may be cut short at any point.
 func (p *Purger) Purge(ctx context.Context) error {
+	if err := p.startAgainIfAsked(); err != nil {
+		return err
+	}
 	adopted := p.store.adopted.Load()
 	snap, rev := p.follow()
 	// What Tidy deletes may hold removed data too.
@@ -186,6 +192,7 @@ func (p *pass) finish(ctx context.Context, onDisk error) error {
 	}
 	if err == nil {
 		p.doneRev.Store(p.rev)
+		p.distrusting = false
 	}
 	return err
 }
@@ -248,6 +255,11 @@ func (p *Purger) Recheck(ctx context.Context, info *pack.Info) error {
 				return err
 			}
 		}
+		if archived && j.packs.Archive != nil {
+			if err := j.lookForReturnedData(ctx, info, snap.Purged); err != nil {
+				return err
+			}
+		}
 		return j.purgeObject(ctx, info, archived, 0)
 	})
 }
@@ -284,14 +296,20 @@ func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
 	}
 	return info, p.onPack(ctx, info, func(ctx context.Context, j job) error {
 		err := j.archive(ctx, info)
-		if !errors.Is(err, errIndexing) && !errors.Is(err, pack.ErrKept) {
+		failure, ofPack := errors.AsType[*pack.Error](err)
+		badFile := ofPack && !failure.Archived && pack.Lost(err)
+		if !badFile && !errors.Is(err, errIndexing) && !errors.Is(err, pack.ErrKept) {
 			return err
 		}
-		// A peer has archived it, and the search index holds up its purge. That is for a pass to wait for.
-		if err := j.packs.UseArchived(ctx, info, func(r *pack.Reader) error { return r.Check(ctx) }); err != nil {
+		// The file is damaged, or the search index holds up the purge of a peer's copy. That copy will do, and a pass purges it.
+		switch unusable := j.packs.UseArchived(ctx, info, func(r *pack.Reader) error { return r.Check(ctx) }); {
+		case unusable == nil:
+			return j.giveUpFile(info)
+		case badFile:
 			return err
+		default:
+			return unusable
 		}
-		return j.giveUpFile(info)
 	})
 }
 

@@ -95,6 +95,9 @@ func (p *Purger) erasedRev(s *search.Segment) uint64 {
 // believesIndex reports whether a pack needs no visit if the index does not find the subject in it. An archive that has been moved or
 // restored may have packs from before a purge and an index from after it, so there the first pass visits every pack.
 func (p *pass) believesIndex() (bool, error) {
+	if p.distrusting {
+		return false, nil
+	}
 	settings, err := p.store.searchSettings()
 	return p.snap.Purged > 0 || settings.BegunIn == p.store.whereabouts() && p.store.purgedIn(p.store.opts.Dir) == 0, err
 }

@@ -101,6 +101,8 @@ type reader struct {
 	bytes    int
 	back     bool // it reads from the newest
 	cost     int  // in blocks of packs
+	// enteredPacksAt is page.Next as it was before the first pack.
+	enteredPacksAt uint64
 }
 
 func (r *reader) read() error {

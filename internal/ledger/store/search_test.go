@@ -369,6 +369,60 @@ func TestTheFirstPurgeOfAMovedArchiveDoesNotBelieveItsIndex(t *testing.T) {
 	l.requireForgotten()
 }
 
+func TestOnePackThatIsBackUnpurgedHasAllPurgedAgain(t *testing.T) {
+	t.Parallel()
+	l := newIndexed(t)
+	l.fill(leastIndexed)
+	require.NoError(t, l.settle())
+	copied := maps.Collect(l.archive.Objects.Range)
+	l.remove("bettor 1.", len(l.wagers))
+	require.NoError(t, l.settle())
+	packs := l.Snapshot().Packs
+	for _, info := range packs {
+		l.archive.Objects.Store(info.Name(), copied[info.Name()])
+	}
+	purger := l.NewPurger(new(sync.Mutex), in(founding))
+	require.NoError(t, l.ForgetPurged()) // as a try at a repair does
+	require.NoError(t, purger.Recheck(t.Context(), &packs[1]))
+	require.NoError(t, purger.Purge(t.Context()))
+	require.Empty(t, packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("bettor 1.")))
+}
+
+func TestAReplicaWithANewDiskPurgesANewArchiveAgain(t *testing.T) {
+	t.Parallel()
+	l := newIndexed(t)
+	l.fill(2)
+	l.remove("bettor 1.", len(l.wagers))
+	require.NoError(t, l.settle())
+	for archive, want := range map[pack.Archive]uint64{l.archive: l.Snapshot().Purged, elsewhere{l.archive}: 0} {
+		empty := mustOpenSmall(t, vfs.NewMem(), archive)
+		snap, err := empty.Fetch(t.Context(), SourceAt(l.opts.FS, "/"))
+		require.NoError(t, errors.Join(err, empty.Close()))
+		require.Equal(t, want, snap.Purged)
+	}
+	require.Positive(t, l.Snapshot().Purged)
+}
+
+func TestAContextIsFoundInAMovedArchiveWhoseIndexIsFromBeforeAPurge(t *testing.T) {
+	t.Parallel()
+	l := newIndexed(t)
+	l.fill(leastIndexed)
+	require.NoError(t, l.settle())
+	copied := maps.Collect(l.archive.Objects.Range)
+	l.remove("bettor 4.", len(l.wagers))
+	require.NoError(t, l.settle())
+	for name, content := range copied {
+		if strings.HasSuffix(fmt.Sprint(name), pack.ShardSuffix) {
+			l.archive.Objects.Store(name, content)
+		}
+	}
+	l.opts.Archive = elsewhere{l.archive}
+	require.NoError(t, errors.Join(l.noteAddress(), l.settle()))
+	l.requireFound()
+	require.NoError(t, l.settle())
+	l.requireForgotten()
+}
+
 type elsewhere struct{ pack.Archive }
 
 func (elsewhere) String() string { return "elsewhere" }

@@ -207,8 +207,21 @@ func (f *finder) confirm(l *lead, block int, verdicts []pack.Verdict) error {
 	return f.waiting(func(ctx context.Context) error {
 		entries, err := l.cover.Find(ctx, f.store.opts.Archive, f.key)
 		if err == nil && slices.Contains(blocksByPack(entries)[l.cover.Pack], block) {
-			return pack.ErrAltered
+			return f.blameMissingContext(ctx, l.cover.Segment)
 		}
 		return l.cover.Blame(err)
 	})
+}
+
+var errStaleEntry = errors.New("it lists a context that has left its pack")
+
+// blameMissingContext is for a block that lacks what a segment still lists. If the archive has been copied since the index was begun,
+// the segment may be from before a purge and the pack from after it. No later purge can find such a context, so the segment is
+// made again. A writer of the bucket gains nothing by that, since deleting a shard has the same effect.
+func (f *finder) blameMissingContext(ctx context.Context, segment *search.Segment) error {
+	if f.query.Subject != "" || f.settings.BegunIn == f.store.whereabouts() {
+		return pack.ErrAltered
+	}
+	_, err := f.store.noteLostShard(ctx, segment, errStaleEntry)
+	return err
 }

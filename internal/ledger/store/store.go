@@ -131,7 +131,7 @@ func open(opts Options) (*Store, error) {
 	opts.Context = cmp.Or(opts.Context, context.Background())
 	s := &Store{opts: opts, folderVersion: version.V1, pace: rate.NewLimiter(indexRate, indexBurst)}
 	s.searching.looks = newLooks()
-	s.Reads = Reads{s, opts.Context}
+	s.Reads = Reads{store: s, ctx: opts.Context}
 	s.log = disklog.Open(opts.FS, s.path("log"), cmp.Or(opts.SegmentSize, uint32(opts.packBytes())))
 	s.log.PrepareSegments()
 	s.packs = pack.Folder{FS: opts.FS, Dir: s.path(PacksDir), Archive: opts.Archive, Removals: &s.removals}

@@ -93,7 +93,7 @@ func (l *treeLog) prove(p *tree.Prover, q entry.ProofQuery) (proofs entry.Proofs
 		proofs.Consistency, err = p.Consistency(q.Old, q.Size)
 	}
 	for rest := q.Seqs; len(rest) > 0 && err == nil; rest = q.Seqs[len(proofs.Inclusions):] {
-		if len(proofs.Inclusions) > 0 && (l.cost >= proofBlocks || l.ctx.Err() != nil) {
+		if len(proofs.Inclusions) > 0 && (l.cost >= proofBlocks || l.overdue() || l.ctx.Err() != nil) {
 			break
 		}
 		include := func(seqs []uint64) error {
