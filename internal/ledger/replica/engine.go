@@ -85,6 +85,7 @@ func newEngine(r *Replica) (*engine, error) {
 		lookedInArchive: make(chan struct{}),
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
+	e.packing.changing = make(longLock, 1)
 	e.packing.offers, e.packing.repairs = make(chan *consensus.Offer, 1), make(chan *pack.Info, 1)
 	e.note = store.NoteKeeper{FS: r.cfg.CredentialsFS, Path: r.cfg.CredentialsFS.PathJoin(r.cfg.Credentials, store.NoteFile), Replica: r.cfg.Identity.Name}
 	resume := r.resume

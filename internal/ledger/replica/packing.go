@@ -33,7 +33,7 @@ var errInstalled = errors.New("reading the leader's snapshot")
 // packing is the state of the work that moves verdicts out of the log. Its failures cost only disk.
 type packing struct {
 	// changing is held to change the store's snapshot or its packs.
-	changing sync.Mutex
+	changing longLock
 	peak     peak
 	busy     atomic.Int32 // 1 during a pack, and the tidying after it
 	offers   chan *consensus.Offer
@@ -42,6 +42,12 @@ type packing struct {
 	lost     sync.Map                  // by name, the packs that were missing or altered when last read
 	failures sync.Map                  // by the name of a chore, why its last try failed
 }
+
+// A longLock is a mutex that may be held across a call to a peer. Waiting for a sync.Mutex would stop a test's fake time.
+type longLock chan struct{}
+
+func (l longLock) Lock()   { l <- struct{}{} }
+func (l longLock) Unlock() { <-l }
 
 // chore is work that is tried again and again. It logs a failure once.
 type chore struct {
