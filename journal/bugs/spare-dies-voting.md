@@ -8,6 +8,8 @@
 
 **Fix.** The dead replica leaves the membership before the spare joins, so the quorum never grows. It is still revoked last. If it returns while the spare is dead, it gets its place back.
 
+A reviewer (a model) then saw by reading that, if both return at once, two coordinators could each remove one. A replacement now ends only at a later look than any removal, and only a spare that is dead is removed. No test plays that race.
+
 **Cost.** A replica that returns while the spare copies does not vote meanwhile.
 
 **Test.** `TestASpareMakesNothingWorse`.

@@ -164,20 +164,25 @@ func (s *spares) carryOn(ctx context.Context, snapshot *catalog.Snapshot, status
 	}
 	spare, enrolled := enrol.Nodes.Get(snapshot, r.Spare)
 	dead, deadEnrolled := enrol.Nodes.Get(snapshot, r.Dead)
-	deadEnrolled = deadEnrolled && dead.Joined == r.Joined && !isLeaving(snapshot, dead)
+	deadEnrolled = deadEnrolled && dead.Joined == r.Joined
+	mayReturn := deadEnrolled && !isLeaving(snapshot, dead)
 	successor, called := memberOf(status, r.Spare)
+	votes := called && !successor.Learner
 	old, stillMember := memberOf(status, r.Dead)
 	switch {
 	case !enrolled || isLeaving(snapshot, spare): // An operator has taken over.
-		if deadEnrolled && !stillMember {
+		if mayReturn && !stillMember {
 			return s.setMember(ctx, dead.Spec, true)
 		}
 		return s.callOff(ctx, r)
-	case called && !successor.Learner: // If it has died since, it is replaced in its turn.
-		return s.finish(ctx, snapshot, r)
-	case works(old) && called:
+	// Two coordinators can each remove one of the two. So no look both removes one and ends the replacement, and the next mends that.
+	case votes && stillMember && deadEnrolled:
+		return s.setMember(ctx, dead.Spec, false)
+	case votes: // If it has died since, it is replaced in its turn.
+		return s.finish(ctx, r)
+	case works(old) && s.isDead(r.Spare):
 		return s.setMember(ctx, spare.Spec, false)
-	case works(old):
+	case works(old) && !called:
 		return s.callOff(ctx, r)
 	case !called:
 		if deadEnrolled {
@@ -198,7 +203,7 @@ func (s *spares) carryOn(ctx context.Context, snapshot *catalog.Snapshot, status
 			return nil
 		})
 	}
-	if deadEnrolled { // As a learner it gets its vote back if it returns before the spare does.
+	if mayReturn { // As a learner it gets its vote back if it returns before the spare does.
 		return s.setMember(ctx, dead.Spec, true)
 	}
 	return nil
@@ -209,12 +214,7 @@ func (s *spares) callOff(ctx context.Context, r replacement) error {
 }
 
 // finish revokes the dead replica, whose vote the spare now has.
-func (s *spares) finish(ctx context.Context, snapshot *catalog.Snapshot, r replacement) error {
-	if dead, known := enrol.Nodes.Get(snapshot, r.Dead); known && dead.Joined == r.Joined {
-		if err := s.setMember(ctx, dead.Spec, false); err != nil {
-			return err
-		}
-	}
+func (s *spares) finish(ctx context.Context, r replacement) error {
 	return s.end(ctx, r, func(tx *catalog.Tx) error {
 		if node, known := enrol.Nodes.Read(tx, r.Spare); known {
 			tx.Describe("put the spare %s in the place of %s", r.Spare, r.Dead)
