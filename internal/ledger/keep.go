@@ -84,7 +84,7 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 	if err := k.file.Open(func(r *codec.Reader) { foreign = k.read(r) }); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", err)
 	} else if foreign != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w: put this coordinator's own file back", path, foreign), k.file.Close())
+		return nil, errors.Join(fmt.Errorf("%s: %w: put this coordinator's own file back, or delete this one if there is no other", path, foreign), k.file.Close())
 	}
 	if k.file.MayBeOld() {
 		log.Error("the high-water mark is damaged; this coordinator cannot vouch for what it has returned until the ledger has answered it", "file", path)

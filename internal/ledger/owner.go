@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"regioncheck/internal/base/codec"
@@ -30,8 +31,12 @@ func AppendOwner(note []byte, id *identity.Identity) []byte {
 	return codec.AppendList(note, authorities(id), codec.AppendBytes[string])
 }
 
-// ReadOwner reads that ending, and returns ErrForeignMarks if it names another cell. A note without one is taken to be the node's own.
+// ReadOwner reads that ending, and returns ErrForeignMarks if it names another cell. A note without one is taken to be the
+// node's own only until the node has heard of the version, since it then writes its own again at once.
 func ReadOwner(r *codec.Reader, id *identity.Identity) error {
+	if r.Len() == 0 && ownedMarks.On(id.Version.Active()) {
+		return fmt.Errorf("%w, or from before the cluster was upgraded", ErrForeignMarks)
+	}
 	if r.Len() == 0 {
 		return nil
 	}

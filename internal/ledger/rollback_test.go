@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
@@ -446,4 +447,42 @@ func testAReplicaThatRanOnAfterARollbackReplacesNothingOnTheNewerDisks(t *testin
 	require.NoError(t, err)
 	require.True(t, found)
 	require.Equal(t, first.Chain, saved.Chain)
+}
+
+func TestAReplicaRefusesAnotherLedgersDataFolder(t *testing.T) {
+	simtest.Test(t, testAReplicaRefusesAnotherLedgersDataFolder)
+}
+
+func testAReplicaRefusesAnotherLedgersDataFolder(t *testing.T) {
+	other, tape := ledgertest.Start(t, 1), vfs.NewMem()
+	save(t, other.Client(), proposal(other.Client(), "north", "ann"))
+	_, err := backup.Take(t.Context(), other.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	foreign := other.Nodes[0]
+	foreign.Wipe()
+	_, err = restore(t, tape, foreign) // so that its history is the later
+	require.NoError(t, err)
+
+	cluster := ledgertest.Start(t, 3)
+	time.Sleep(5 * time.Second)
+	n := cluster.Followers()[0]
+	n.Stop()
+	own := n.Disk
+	for _, disk := range []*vfs.MemFS{foreign.Disk, own} {
+		n.Disk = disk
+		n.Start()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, disk == own, n.Ready() == nil)
+		n.Stop()
+	}
+	require.Contains(t, n.Log(), "is of another ledger than")
+	save(t, cluster.Client(), proposal(cluster.Client(), "north", "bob"))
+}
+
+func TestMarksThatNameNoCellAreRefusedOnceTheyMust(t *testing.T) {
+	t.Parallel()
+	id := new(identity.Identity)
+	require.NoError(t, ledger.ReadOwner(new(codec.NewReader(nil)), id))
+	id.Version.Hear(version.V2)
+	require.ErrorIs(t, ledger.ReadOwner(new(codec.NewReader(nil)), id), ledger.ErrForeignMarks)
 }

@@ -143,6 +143,10 @@ func (e *engine) open() (err error) {
 	if err != nil {
 		return errors.Join(err, e.closeNotes())
 	}
+	if err := e.checkOwner(); err != nil {
+		return errors.Join(err, e.store.Close(), e.closeNotes())
+	}
+	e.opened = true
 	if err := errors.Join(e.finishWrite(), e.readRevoked()); err != nil {
 		return errors.Join(err, e.store.Close(), e.closeNotes())
 	}

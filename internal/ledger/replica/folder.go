@@ -49,3 +49,18 @@ func (e *engine) watchFolder() error {
 	}
 	return context.Cause(e.ctx)
 }
+
+// checkOwner refuses the data folder of another ledger than the one that the credentials folder has notes of. Its members
+// and history would go into those notes, and the replica would pass them on even once it had its own folder back.
+// A folder that this process has filled is its own: an emptied replica may join a ledger that was founded again.
+func (e *engine) checkOwner() error {
+	noted := e.list().Founding
+	if e.opened || noted == 0 || e.store.Applied().Index <= 1 {
+		return nil
+	}
+	founding, err := e.store.Term(1)
+	if err == nil && founding != noted {
+		err = fmt.Errorf("the data folder is of another ledger than %s: give this replica its own folder, or an empty one", e.note.Path)
+	}
+	return err
+}

@@ -98,6 +98,8 @@ type Replica struct {
 	forks    forks
 	// revoked is what Config.Revoked last returned. It is nil until the data folder has been read.
 	revoked atomic.Pointer[map[string]bool]
+	// opened says that an engine has taken the data folder for this replica's. It belongs to supervise.
+	opened bool
 	// supersededAt is when it last learned that its peers have met a later run of it.
 	supersededAt atomic.Pointer[time.Time]
 	throttle     *throttle.Throttle
