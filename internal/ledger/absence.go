@@ -110,13 +110,20 @@ func (c *Client) Absent() bool {
 	return c.absences.held() || c.absences.underWay(time.Now())
 }
 
-// InNewHistory reports whether an operator has forced or restored the ledger since every mark that this client knows.
+// InNewHistory reports whether an operator has forced or restored the ledger since every mark that this client knows,
+// and no coordinator is known to have served it yet.
 func (c *Client) InNewHistory() bool {
 	marks, _ := c.memory.recall()
 	latest := slices.MaxFunc(marks, entry.Mark.Compare)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.view.History.Replaces(latest.History())
+	return c.view.History.Replaces(latest.History()) && c.view.History != c.ServedIn()
 }
+
+// ServedIn returns the last history that some coordinator is known to have served, or 0.
+func (c *Client) ServedIn() entry.History { return entry.History(c.servedIn.Load()) }
+
+// NoteServed takes another client's ServedIn.
+func (c *Client) NoteServed(history entry.History) { c.servedIn.Store(uint64(history)) }
 
 func (a *absences) held() bool { return a.vouched != a.ended }

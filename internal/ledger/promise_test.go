@@ -96,6 +96,7 @@ func testOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
 	n.Wipe()
 	_, err = restore(t, tape, n)
 	require.NoError(t, err)
+	n.Coordinators = []string{"client"}
 	n.Start()
 	audit(t, c)
 
@@ -105,4 +106,14 @@ func testOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
 	require.True(t, rebuilt.InNewHistory())
 	rebuilt.Require(c.Mark())
 	require.False(t, rebuilt.InNewHistory(), "a verifier's mark shows that this history has served")
+
+	first, scout, alone := keeping(t, cluster, vfs.NewMem()), cluster.NewClient(identity.Coordinator), cluster.NewClient(identity.Coordinator)
+	time.Sleep(time.Second)
+	audit(t, scout)
+	alone.NoteServed(scout.ServedIn())
+	require.True(t, alone.InNewHistory())
+	audit(t, first)
+	audit(t, scout)
+	alone.NoteServed(scout.ServedIn())
+	require.False(t, alone.InNewHistory(), "so does the log's list, to one that knows no mark")
 }

@@ -181,6 +181,9 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 		return reply.Payload, err
 	}
 	c.answered.Store(true)
+	if at, listed := listOf(reply); listed {
+		c.NoteServed(at.History())
+	}
 	if direct == rpc.KindCheckIn {
 		if err != nil {
 			return nil, err
