@@ -6,8 +6,8 @@
 
 **Cause.** After a start of most replicas, terms went on from the highest that any remembered. Only applied entries were compared by content.
 
-**Fix.** Such a start leaps 256 to 767 terms, by the clock. Replicas also compare the content of their last entries, and keep apart if that differs.
+**Fix.** Such a start leaps 32 to 255 terms, by the clock. A first fix leapt further than a proof's ticket, as a tester (a model) saw by reading, so a ticket now goes 1,024 terms ahead. Replicas also compare the content of their last entries, and keep apart if that differs.
 
-**Cost.** A history has terms for about 6,000 such starts. After that there are no leaps or proofs until a force or a restore. Two logs that use a term twice and end in the same empty entry would still pass for one.
+**Cost.** A history has terms for about 20,000 such starts, or 3,000 tickets. After that there are no leaps or proofs until a force or a restore. Two logs that use a term twice and end in the same empty entry would still pass for one.
 
 **Test.** `TestNoTermIsUsedAgainAfterEveryMachineIsPutBack`, and `TestLogsThatEndInOtherEntriesOfOneTermNeverMeet`.

@@ -45,18 +45,18 @@ func (n *Node) doubtLog(term uint64) bool {
 	return most
 }
 
-// leapSeconds is how long it takes for the clock to give the same leap of terms again.
-const leapSeconds = 512
+// A leap is of leastLeap terms or more, and of fewer than mostLeap. The clock's seconds choose which.
+const leastLeap, mostLeap = 32, 256
 
 // termAfterDoubt returns the term to spend when most voters may have been put back. They may have used the next terms
 // before, and those disks can return. So the first round of a run leaps past such elections, by an amount that differs
 // between two starts on one copy. If they meet in one term even so, usedTermTwice keeps them apart.
 func (n *Node) termAfterDoubt(term uint64, led bool) uint64 {
 	_, best := n.tally(n.logHolders())
-	leapt := term >= best.Term+ticketStride // as another voter's answer shows
+	leapt := term >= best.Term+leastLeap // as another voter's answer shows
 	switch {
 	case !n.recovery.settled && !leapt && !n.alone(n.known.Membership) && entry.Elections(term) < lastTicket:
-		return term + ticketStride + uint64(n.cfg.Started.Unix())%leapSeconds
+		return term + leastLeap + uint64(n.cfg.Started.Unix())%(mostLeap-leastLeap)
 	case led:
 		return term + 1 // so that the leader is elected again, and hears of the doubt
 	}

@@ -11,8 +11,8 @@ const (
 	// without this replica, it gets patientTicks. So do coordinators whose promises would only save the epoch.
 	stragglerTicks, patientTicks = 4, 40
 
-	// A ticket is ticketStride terms past all that were heard of, and so past any election that only an absent voter remembers.
-	ticketStride = 256
+	// A ticket is ticketStride terms past all that were heard of, and so past any elections or leaps that only an absent voter remembers.
+	ticketStride = 4 * mostLeap
 	// lastTicket leaves a history a quarter of its terms for elections.
 	lastTicket = 3 << 20
 )
