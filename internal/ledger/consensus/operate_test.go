@@ -261,7 +261,7 @@ func (s *sim) restore(from, to *machine, coordinatorRuns bool) {
 	if known == 0 {
 		return
 	}
-	state := Restore(end(log).History(), s.clock(), s.rand)
+	state := Restore(max(end(log).History(), to.view.History), s.clock(), s.rand)
 	if s.without == restoredHistory {
 		state.Term, to.view, to.progress = end(log).Term+1, entry.View{}, Progress{}
 	}
