@@ -54,7 +54,10 @@ func (e *engine) watchFolder() error {
 // and history would go into those notes, and the replica would pass them on even once it had its own folder back.
 // A folder that this process has filled is its own: an emptied replica may join a ledger that was founded again.
 func (e *engine) checkOwner() error {
-	noted := e.list().Founding
+	var noted uint64
+	if list, err := store.ReadNote(e.note.FS, e.note.Path); err == nil { // noteRemovals reports one that cannot be read.
+		noted = list.Founding
+	}
 	if e.opened || noted == 0 || e.store.Applied().Index <= 1 {
 		return nil
 	}
