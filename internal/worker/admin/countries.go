@@ -69,8 +69,12 @@ func (h heldTenants) view(whole *view, proposed []api.NodeSpec) *view {
 func (h heldTenants) add(lostToAll, lost []string) []string {
 	for _, region := range lost {
 		if !slices.Contains(lostToAll, region) {
-			lostToAll = append(lostToAll, fmt.Sprintf("%s for tenants held to %s", region, h.countries))
+			lostToAll = append(lostToAll, h.qualify(region))
 		}
 	}
 	return lostToAll
+}
+
+func (h heldTenants) qualify(region string) string {
+	return fmt.Sprintf("%s for tenants held to %s", region, h.countries)
 }

@@ -18,17 +18,33 @@ func (s *service) checkCoverage(ctx context.Context, v *view, impact api.Impact)
 		return refuseImpact(impact)
 	} else if err := s.refuseUnheard(ctx, v, impact.Nodes...); err != nil {
 		return err
-	} else if later := s.afterOutage(ctx, v, api.Proposal{Stop: impact.Nodes}); !later.Safe {
+	}
+	later, err := s.afterOutage(ctx, v, api.Proposal{Stop: impact.Nodes})
+	if err == nil && !later.Safe {
 		return refuseImpact(later)
 	}
-	return nil
+	return err
 }
 
-func endsService(impact api.Impact) bool { return len(impact.Unsurrounded)+len(impact.Unanchored) > 0 }
+// endsService covers a region that stays surrounded and anchored, but in which every proof would rest on one verifier.
+func endsService(impact api.Impact) bool {
+	return len(impact.Unsurrounded)+len(impact.Unanchored) > 0 || slices.ContainsFunc(impact.Drops, confirmsNobody)
+}
+
+func confirmsNobody(drop api.Drop) bool { return drop.After == 0 }
+
+// checkWithout is checkCoverage for one node.
+func (s *service) checkWithout(ctx context.Context, v *view, name string) error {
+	impact, err := s.weighedImpact(ctx, v, api.Proposal{Stop: []string{name}})
+	if err != nil {
+		return err
+	}
+	return s.checkCoverage(ctx, v, impact)
+}
 
 // afterOutage is a proposal's impact on regions once the verifiers that are out by a fault or a rotation are back. A region that
 // is short of them now would otherwise protect none of the rest. Those that the proposal stops are not waited for.
-func (s *service) afterOutage(ctx context.Context, v *view, p api.Proposal) api.Impact {
+func (s *service) afterOutage(ctx context.Context, v *view, p api.Proposal) (api.Impact, error) {
 	mended := *v
 	mended.serving = slices.Clone(v.serving)
 	var absent []string
@@ -38,11 +54,11 @@ func (s *service) afterOutage(ctx context.Context, v *view, p api.Proposal) api.
 		}
 	}
 	if len(absent) > 0 {
-		if impact := s.impact(ctx, &mended, p); endsService(impact) {
-			return qualified(impact, "with "+some(absent)+" back in service")
+		if impact, err := s.weighedImpact(ctx, &mended, p); err != nil || endsService(impact) {
+			return qualified(impact, "with "+some(absent)+" back in service"), err
 		}
 	}
-	return api.Impact{Nodes: p.Stop, Safe: true}
+	return api.Impact{Nodes: p.Stop, Safe: true}, nil
 }
 
 // qualified says when an impact's reasons hold.
@@ -77,5 +93,5 @@ func (s *service) checkInterruption(r *web.Request, tx *catalog.Tx, name string)
 	if err != nil {
 		return err
 	}
-	return s.checkCoverage(r.Context(), v, s.impact(r.Context(), v, api.Proposal{Stop: []string{name}}))
+	return s.checkWithout(r.Context(), v, name)
 }

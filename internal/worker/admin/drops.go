@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// mostWeighed bounds the work of one question to about a second: so many regions.
+	// mostWeighed bounds the work of one question to a second or two: so many regions of each kind.
 	mostWeighed = 32
 	// weighedKm is how far from a region's centre a stopped verifier may still matter.
 	weighedKm = 3000
 )
 
-// nearChange returns the regions nearest to the listings that are in before and not in after. Shared regions come
-// first, so that no tenant can crowd them out.
+// nearChange returns the regions nearest to the listings that are in before and not in after. It has up to most
+// shared regions and then as many of tenants' own, so that neither kind crowds out the other.
 func (v *view) nearChange(before, after []api.ListingRecord, most int) []centred {
 	gone := slices.DeleteFunc(slices.Clone(before), func(l api.ListingRecord) bool { return slices.Contains(after, l) })
 	var regions []centred
@@ -36,7 +36,12 @@ func (v *view) nearChange(before, after []api.ListingRecord, most int) []centred
 	slices.SortStableFunc(regions, func(a, b centred) int {
 		return cmp.Or(strings.Count(a.name, "/")-strings.Count(b.name, "/"), cmp.Compare(nearest[a.name], nearest[b.name]))
 	})
-	return regions[:min(len(regions), most)]
+	taken := map[bool]int{}
+	return slices.DeleteFunc(regions, func(r centred) bool {
+		shared := r.tenant == ""
+		taken[shared]++
+		return taken[shared] > most
+	})
 }
 
 // drop says how much of a region's area would be confirmed with each set of verifiers.

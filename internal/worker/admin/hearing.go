@@ -55,7 +55,10 @@ func (s *service) refuseUnheard(ctx context.Context, v *view, names ...string) e
 		if c.Name == s.Identity.Name || len(unheard) == 0 {
 			continue
 		}
-		impact := s.impact(ctx, theirs, api.Proposal{Stop: names})
+		impact, err := s.weighedImpact(ctx, theirs, api.Proposal{Stop: names})
+		if err != nil {
+			return err
+		}
 		if endsService(impact) || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(unheard, name) }) {
 			return web.Unavailable(s.Identity.Name + " does not hear " + some(unheard) + ", and " + c.Name + " does: ask that coordinator")
 		}

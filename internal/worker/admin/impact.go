@@ -75,7 +75,7 @@ func (s *service) inFull(ctx context.Context, v *view, p api.Proposal, impact ap
 		impact, err = s.handingOver(ctx, v, p)
 	}
 	if err == nil && impact.Safe {
-		impact = s.afterOutage(ctx, v, p)
+		impact, err = s.afterOutage(ctx, v, p)
 	}
 	return impact, err
 }
@@ -141,9 +141,32 @@ func (v *view) relisted(spec api.NodeSpec) (l api.ListingRecord) {
 	return l
 }
 
-// weighedImpact is impact, and the drops in the other regions' shares.
+// weighedImpact is impact, and the drops in the other regions' shares. For tenants that are held to countries, only a drop to nothing counts.
 func (s *service) weighedImpact(ctx context.Context, v *view, p api.Proposal) (api.Impact, error) {
-	return s.withDrops(ctx, v, v.after(p).serving, s.impact(ctx, v, p))
+	left := v.after(p)
+	impact, err := s.withDrops(ctx, v, left.serving, s.impact(ctx, v, p))
+	if err != nil || endsService(impact) {
+		return impact, err
+	}
+	for _, held := range v.heldTenants() {
+		theirs, err := s.withDrops(ctx, held.view(v, nil), held.view(left, p.Run).serving, api.Impact{})
+		if err != nil {
+			return impact, err
+		}
+		for _, drop := range theirs.Drops {
+			if confirmsNobody(drop) {
+				drop.Region = held.qualify(drop.Region)
+				addDrop(&impact, drop)
+			}
+		}
+	}
+	return impact, nil
+}
+
+func addDrop(impact *api.Impact, drop api.Drop) {
+	impact.Drops = append(impact.Drops, drop)
+	impact.Reasons = append(impact.Reasons, drop.String())
+	impact.Safe = false
 }
 
 // withDrops adds the regions that would keep their service and lose much of their share, if only those verifiers served.
@@ -157,7 +180,7 @@ func (s *service) withDrops(ctx context.Context, v *view, after []api.ListingRec
 			return impact, err
 		}
 		if forecast.Matters(drop) {
-			impact.Drops, impact.Reasons, impact.Safe = append(impact.Drops, drop), append(impact.Reasons, drop.String()), false
+			addDrop(&impact, drop)
 		}
 	}
 	return impact, nil

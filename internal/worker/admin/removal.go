@@ -109,7 +109,7 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 	}
 	if impact := s.impact(ctx, view, api.Proposal{Stop: []string{name}}); !impact.Safe {
 		return refuseImpact(impact)
-	} else if err := s.checkCoverage(ctx, view, impact); err != nil {
+	} else if err := s.checkWithout(ctx, view, name); err != nil {
 		return err
 	}
 	if node.Role() == identity.Coordinator {
