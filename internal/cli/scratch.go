@@ -21,11 +21,6 @@ func inScratch(ctx context.Context, use func(ctx context.Context, dir string) er
 	brokenPipe := make(chan os.Signal, 1)
 	signal.Notify(brokenPipe, syscall.SIGPIPE) // A write then fails, and does not end the process.
 	defer signal.Stop(brokenPipe)
-	if !signal.Ignored(syscall.SIGHUP) {
-		var stop context.CancelFunc
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stop()
-	}
 	deleteOldScratch()
 	dir, err := os.MkdirTemp("", scratchPrefix)
 	if err != nil {

@@ -131,17 +131,10 @@ func (w Wave) unavoidable() bool { return w.Costly || len(w.Verifiers) == 1 }
 
 func (w *Walk) rollTogether(ctx context.Context, wave Wave, shares []share) error {
 	failure := w.drainAndRestart(ctx, wave, shares)
-	undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
-	defer cancel()
-	for _, s := range shares {
-		if _, err := s.cell.Undrain(undoing, s.Verifiers...); err != nil {
-			failure = errors.Join(failure, fmt.Errorf("%s may still be drained: %w", strings.Join(s.Verifiers, ", "), err))
-		}
+	if err := errors.Join(failure, undrainAll(ctx, shares)); err != nil {
+		return err
 	}
-	if failure != nil {
-		return failure
-	}
-	ctx, cancel = context.WithTimeout(ctx, w.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
 	for _, s := range shares {
 		if err := await(ctx, s.cell, s.Wave, "back in service", func(v api.VerifierStatus) bool { return v.InService }); err != nil {
@@ -150,6 +143,31 @@ func (w *Walk) rollTogether(ctx context.Context, wave Wave, shares []share) erro
 	}
 	w.Restarted = append(w.Restarted, wave.Verifiers...)
 	return nil
+}
+
+// undrainAll outlasts ctx. It asks all cells at once, so that one which does not answer costs the others nothing.
+func undrainAll(ctx context.Context, shares []share) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
+	defer cancel()
+	failures := make([]error, len(shares))
+	parallel.AtMost(len(shares), shares, func(i int, s *share) { failures[i] = undrain(ctx, s.cell, s.Verifiers) })
+	return errors.Join(failures...)
+}
+
+// undrain skips verifiers that have been removed meanwhile, for one of which the service refuses a whole request.
+func undrain(ctx context.Context, cell *operator.Client, verifiers []string) error {
+	_, err := cell.Undrain(ctx, verifiers...)
+	problem, refused := errors.AsType[*api.Problem](err)
+	switch half := len(verifiers) / 2; {
+	case err == nil:
+		return nil
+	case !refused || problem.Code != api.CodeNotFound:
+		return fmt.Errorf("%s may still be drained: %w", strings.Join(verifiers, ", "), err)
+	case half == 0:
+		return nil
+	default:
+		return errors.Join(undrain(ctx, cell, verifiers[:half]), undrain(ctx, cell, verifiers[half:]))
+	}
 }
 
 func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) error {
