@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client/operator"
+	"regioncheck/internal/base/version"
 )
 
 func (a *app) upgradeCommand() *cobra.Command {
@@ -27,7 +28,7 @@ Every node must be running the new release. Otherwise it names those that are no
 			switch {
 			case refused && problem.Code == api.CodeConflict:
 				return &exitError{code: exitNo, message: problem.Detail}
-			case refused && problem.Code == api.CodeNotFound:
+			case refused && problem.Code == api.CodeNotFound, err == nil && upgrade.Active < uint64(version.Newest):
 				return &exitError{code: exitNo, message: "the coordinator that answered still runs an earlier release"}
 			case err != nil:
 				return err
