@@ -111,6 +111,7 @@ func TestAnExtractWithoutAManifestIsNotTakenAsComplete(t *testing.T) {
 	require.NoError(t, err)
 	assert.Nil(t, summary.Complete)
 	s.requireFlaw(extract, evidence.VerifyOptions{}, "nothing in it shows that it is complete")
+	s.requireFlaw(extract, evidence.VerifyOptions{Complete: true, AllowIncomplete: true}, "nothing in it shows that it is complete")
 }
 
 func TestAnExtractCannotBePassedOffAsAnEarlierReleases(t *testing.T) {

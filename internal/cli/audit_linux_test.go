@@ -72,6 +72,7 @@ func (a auditor) extractsAndProofs() {
 
 	assert.Contains(t, a.run(0, "audit export alice.jsonl --subject alice --region US-CO --from 2020-01-01 --to 2999-01-01"), "holds 2 of")
 	assert.Contains(t, a.run(3, "verify alice.jsonl"+key), "before its period ends")
+	assert.Contains(t, a.run(3, "verify alice.jsonl --complete"+key), "before its period ends")
 	a.run(0, "verify alice.jsonl --allow-incomplete"+key)
 	a.run(0, "audit export so-far.jsonl --subject alice --region US-CO --from 2020-01-01")
 	assert.Contains(t, a.run(0, "verify so-far.jsonl --complete"+key), "no others match, up to verdict 5")

@@ -7,3 +7,5 @@
 With checks made half a second slower, and 1.5 s before the comparison, three runs of five failed that way. All seven of their missing verdicts were in a second read.
 
 **Fix.** The loops end by themselves, and the script waits for them before it reads. So every returned verdict is now compared.
+
+Under the same conditions none of 20 runs then lacked a verdict. One of them failed in another way: `recover` met a list that the leader had just replaced, and gave up.

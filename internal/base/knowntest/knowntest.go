@@ -1,6 +1,6 @@
 // Package knowntest marks the assertions that an open bug breaks.
 //
-// A test of an open bug has the build tag known, and a name that begins with TestKnown. lab/known/run plays them all.
+// A test of an open bug has the build tag known, and a name that begins with TestKnown. `make test-known` plays them all.
 package knowntest
 
 import (
