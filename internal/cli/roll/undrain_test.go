@@ -19,7 +19,7 @@ func shareAt(t *testing.T, verifiers []string, known func(*http.Request) bool) s
 	t.Helper()
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if known(r) {
-			_, _ = w.Write([]byte("{}"))
+			_, _ = w.Write([]byte("[]"))
 			return
 		}
 		w.Header().Set("Content-Type", "application/problem+json")
