@@ -3780,7 +3780,7 @@ components:
           type: array
           items: {type: string}
         unsurrounded:
-          description: The regions that the verifiers in service do not surround. A tenant's own is TENANT/NAME.
+          description: The regions that the verifiers in service do not surround. A tenant's own is TENANT/NAME. One that only tenants held to some countries have lost is "NAME for tenants held to COUNTRIES".
           type: array
           items: {type: string}
     Submission:

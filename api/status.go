@@ -11,7 +11,7 @@ type Status struct {
 	Coordinators []CoordinatorStatus `json:"coordinators"`
 	Verifiers    []VerifierStatus    `json:"verifiers"`
 	// Unsurrounded are the regions that the verifiers in service do not surround. A tenant's own
-	// is TENANT/NAME.
+	// is TENANT/NAME. One that only tenants held to some countries have lost is "NAME for tenants held to COUNTRIES".
 	Unsurrounded []string `json:"unsurrounded"`
 	// Unanchored are the regions with no verifier in service inside, where only an ask that waives the anchor is served.
 	Unanchored []string `json:"unanchored"`

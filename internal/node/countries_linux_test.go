@@ -46,6 +46,7 @@ func TestATenantIsHeldToVerifiersInItsCountries(t *testing.T) {
 
 		s.fleet.stop("v1")
 		assert.Subset(t, allowed, named(), "not even when they are too few")
+		c.refused(3, "wide for tenants held to AT,DE", "status")
 		c.must("tenants", "set", tenant, "--countries", "all")
 		c.confirm()
 	})

@@ -50,12 +50,12 @@ func (s statusMetrics) Collect(metrics chan<- prometheus.Metric) {
 	for state, count := range states {
 		gauge(verifiersMetric, count, string(state))
 	}
-	for d, lacking := range map[*prometheus.Desc][]string{
-		surroundedMetric: v.unsurrounded(), anchoredMetric: v.unanchored(findAnchors(context.Background(), v.snapshot)),
+	for d, find := range map[*prometheus.Desc]gap{
+		surroundedMetric: (*view).unsurrounded, anchoredMetric: unanchoredBy(findAnchors(context.Background(), v.snapshot)),
 	} {
+		lacking, _ := v.uncovered(find)
 		for _, region := range v.regions {
-			if len(lacking) > 0 && lacking[0] == region.name { // They are in the same order.
-				lacking = lacking[1:]
+			if lacking[region.name] {
 				gauge(d, 0, region.name)
 			} else {
 				gauge(d, 1, region.name)

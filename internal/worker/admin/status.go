@@ -50,7 +50,8 @@ func (s *service) status(r *web.Request) (any, error) {
 		return nil, err
 	}
 	anchors := findAnchors(r.Context(), v.snapshot)
-	v.Unsurrounded, v.Unanchored = v.unsurrounded(), v.unanchored(anchors)
+	_, v.Unsurrounded = v.uncovered((*view).unsurrounded)
+	_, v.Unanchored = v.uncovered(unanchoredBy(anchors))
 	v.RestingOnOne, v.Losses = s.restingOnOne(r.Context(), v), s.losses(r.Context(), v)
 	safeToStop := func(names ...string) bool {
 		return v.ledgerHarm(names)+v.coordinatorHarm(api.Proposal{Stop: names}, anchors) == ""
