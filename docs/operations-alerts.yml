@@ -23,8 +23,7 @@ groups:
       # A check is missed if it is refused, fails, or waits over a second for its verdict. The budget is 100 in a million.
       - record: regioncheck:missed:rate2m
         expr: |
-          (sum(rate(regioncheck_asks_total{result=~"overloaded|no_coverage|unavailable"}[2m])) or vector(0))
-            + (sum(rate(regioncheck_submissions_total{result=~"overloaded|unavailable"}[2m])) or vector(0))
+          (sum(rate(regioncheck_missed_total[2m])) or vector(0))
             + sum(rate(regioncheck_submission_seconds_count[2m])) - sum(rate(regioncheck_submission_seconds_bucket{le="1.024"}[2m]))
       - record: regioncheck:asks:rate2m
         expr: sum(rate(regioncheck_asks_total{result=~"ok|overloaded|no_coverage|unavailable"}[2m]))

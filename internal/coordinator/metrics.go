@@ -21,9 +21,12 @@ type metrics struct {
 	verdicts    *prometheus.CounterVec
 	discards    *prometheus.CounterVec
 	avoided     *prometheus.CounterVec
-	wait        prometheus.Histogram
-	stages      stages.Timer
-	tally       *tally.Tally
+	// Prometheus sees no rise in a series' first value. So the error budget has counters that exist from the start.
+	missedAsks, missedSubmissions prometheus.Counter
+
+	wait   prometheus.Histogram
+	stages stages.Timer
+	tally  *tally.Tally
 }
 
 func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *metrics {
@@ -31,7 +34,10 @@ func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *
 	counter := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: "regioncheck_" + name, Help: help}, labels)
 	}
+	missed := counter("missed_total", "Asks and submissions that got overloaded, no_coverage or unavailable.", "call")
 	return &metrics{
+		missedAsks: missed.WithLabelValues("ask"), missedSubmissions: missed.WithLabelValues("submission"),
+
 		refusals: exportAdmission(factory, admission),
 		stages:   stages.New(registerer),
 		tally:    tally.New(),
@@ -63,6 +69,9 @@ func (m *metrics) countAsks(tenant, region string, err error, count int) {
 	if err != nil {
 		m.tally.Add(tally.Key{Tenant: tenant, Region: region, Outcome: tally.Refused, Reason: result}, count)
 	}
+	if isMiss(result) {
+		m.missedAsks.Add(float64(count))
+	}
 	tenant, region = m.tally.Labels(tenant, region)
 	m.asks.WithLabelValues(tenant, region, result).Add(float64(count))
 }
@@ -73,11 +82,15 @@ func (m *metrics) countUnreadAsks(tenant string, err error, count int) {
 }
 
 func (m *metrics) countUnreadSubmissions(_ string, err error, count int) {
-	m.submissions.WithLabelValues(resultOf(err)).Add(float64(count))
+	result := resultOf(err)
+	if isMiss(result) {
+		m.missedSubmissions.Add(float64(count))
+	}
+	m.submissions.WithLabelValues(result).Add(float64(count))
 }
 
 func (m *metrics) countSubmission(wait time.Duration, err error) {
-	m.submissions.WithLabelValues(resultOf(err)).Inc()
+	m.countUnreadSubmissions("", err, 1)
 	m.wait.Observe(wait.Seconds())
 }
 
@@ -96,6 +109,12 @@ func (m *metrics) countVerdict(rec *record.Record) {
 			m.discards.WithLabelValues(string(w.Discard)).Inc()
 		}
 	}
+}
+
+// isMiss reports whether a result is the service's failure, and not the caller's.
+func isMiss(result string) bool {
+	code := api.Code(result)
+	return code == api.CodeOverloaded || code == api.CodeNoCoverage || code == api.CodeUnavailable
 }
 
 func resultOf(err error) string {

@@ -84,3 +84,18 @@ func TestAVerdictIsCountedOnceThoughNoCoordinatorHeardOfIt(t *testing.T) {
 		assert.Equal(t, map[string]float64{"CONFIRMED//US-CO/northline/": 1}, counts(t, registry, "regioncheck_verdicts_total"))
 	})
 }
+
+func TestTheCountersOfMissedChecksExistBeforeTheFirstIsMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, registry := newRig(t), prometheus.NewRegistry()
+		r.metrics = newMetrics(registry, r.admission)
+		assert.Equal(t, map[string]float64{"ask": 0, "submission": 0}, counts(t, registry, "regioncheck_missed_total"))
+
+		r.roster.unready.Store(true)
+		_, err := r.ask()
+		require.Equal(t, api.CodeUnavailable, codeOf(err))
+		_, err = r.Submit(t.Context(), &api.Submission{Token: "forged"})
+		require.Error(t, err)
+		assert.Equal(t, map[string]float64{"ask": 1, "submission": 0}, counts(t, registry, "regioncheck_missed_total"))
+	})
+}

@@ -70,7 +70,7 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 	alerttest.Check(t, "../../docs/operations-alerts.yml", healthy, map[string]alerttest.Case{
 		"RegioncheckNoLeader":                  with("regioncheck_ledger_leader", "0x10", 1),
 		"RegioncheckNoCoordinator":             with(`regioncheck_node_ready{.*"c1"`, "0x10", 1),
-		"RegioncheckBudgetBurningFast":         another("regioncheck_asks_total", `result="ok"`, `result="unavailable"`, rising, 3),
+		"RegioncheckBudgetBurningFast":         with("regioncheck_(missed|asks)_total", rising, 3),
 		"RegioncheckBudgetBurning":             {Scrape: healthy.With(t, "regioncheck_(submission_seconds_count|asks_total)", rising), After: 3 * time.Minute},
 		"RegioncheckNoReplicaToSpare":          with("regioncheck_ledger_(ready|quorum)", "2x20", 10),
 		"RegioncheckNodeDown":                  with("regioncheck_node_ready", "0x10", 2),
