@@ -1,11 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -126,15 +127,23 @@ func (d *drill) rehearse(backup string, l *leaver) {
 	all := append([]string{"l1", "c1"}, verifierNames...)
 	n.revive(all...)
 	defer n.kill(all...)
-	for _, args := range [][]string{{"audit", "export", copied.path("log.jsonl")}, {"audit", "erase", "--subject", l.name, "--yes"}} {
-		d.must(until(d.ctx, func() error {
-			_, err := copied.command(d.ctx, nil, append(args, "--tenant", l.tenant)...)
-			if err != nil && strings.Contains(err.Error(), "this is in force, but the archive does not have it") {
-				return nil // as it never will, from a rehearsal
-			}
-			return err
-		}))
-	}
+	d.must(until(d.ctx, func() error {
+		_, err := copied.command(d.ctx, nil, "audit", "export", copied.path("log.jsonl"), "--tenant", l.tenant)
+		return err
+	}))
+	d.must(until(d.ctx, func() error { return copied.eraseUnarchived(d.ctx, l) }))
 	d.wait(purgeBegins)
 	d.must(n.err)
+}
+
+// eraseUnarchived returns nil once an erasure is in force. The command would wait minutes for an archive that a rehearsal cannot write to.
+func (s *site) eraseUnarchived(ctx context.Context, l *leaver) error {
+	erasing, stop := context.WithTimeout(ctx, 3*time.Second)
+	defer stop()
+	_, unanswered := s.command(erasing, nil, "audit", "erase", "--subject", l.name, "--yes", "--tenant", l.tenant)
+	left, err := s.command(ctx, nil, "audit", "--subject", l.name, "--json", "--tenant", l.tenant)
+	if err == nil && len(bytes.TrimSpace(left)) > 0 {
+		return errors.Join(fmt.Errorf("%s is not erased", l.name), unanswered)
+	}
+	return err
 }

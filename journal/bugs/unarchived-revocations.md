@@ -1,0 +1,13 @@
+# Three kinds of revocation did not wait for the bucket
+
+**Found by** a reviewer of the design (a model), by reading, and an independent tester (a model), on a cluster.
+
+**How it showed.** With the bucket down, a server's key was replaced, a node was replaced and a tenant was closed. All succeeded, and a recovery undid them.
+
+**Cause.** Each route chose whether to wait.
+
+**Fix.** The catalog judges a change by what it lists, and a new kind of redo waits unless it is named as routine. A route now asks only for repeats that write nothing. A `join` that replaces a node writes its credentials and exits with 3, so that a cluster can still be mended.
+
+**Cost.** Those commands get retry-later while the bucket is down. `nodes rotate` does not wait, nor does a second `fleet enrol` of the same keys.
+
+**Test.** `TestNothingThatTakesARightAwaySucceedsWithoutTheArchive`.
