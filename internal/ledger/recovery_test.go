@@ -206,7 +206,18 @@ func TestAForceAppliesEveryListBeforeItServes(t *testing.T) {
 func testAForceAppliesEveryListBeforeItServes(t *testing.T) {
 	cluster := startPacking(t, 3, nil)
 	behind, leader, _ := eraseWithout(t, cluster)
+	// A force returns some time after the ledger has begun to serve, so one reader is waiting by then.
+	waiting, read := cluster.NewClient(identity.Coordinator), make(chan error, 1)
+	var first ledger.Page
+	go func() {
+		var err error
+		first, err = waiting.Read(patient(t), ledger.Query{Tenant: "north"})
+		read <- err
+	}()
 	force(t, cluster, behind, leader)
+	require.NoError(t, <-read)
+	require.NotEmpty(t, first.Saved)
+	require.False(t, slices.ContainsFunc(first.Saved, func(s ledger.Saved) bool { return !redaction.Is(s.Body) }))
 	requireErased(t, cluster.Client(), 20)
 }
 
