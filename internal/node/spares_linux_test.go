@@ -85,6 +85,9 @@ func TestASpareMakesNothingWorse(t *testing.T) {
 		s.stop("l3")
 		s.stopAsLearner("s1")
 		s.run("l3")
+		returned := time.Now()
+		s.awaitMembers(func(voters, _ []string) bool { return slices.Contains(voters, "l3") })
+		require.Less(t, time.Since(returned), admin.DeadAfter, "it must not wait for the spare to be given up")
 		s.awaitOnly("l1", "l2", "l3")
 	})
 }

@@ -6,8 +6,10 @@
 
 **Cause.** Only a replica that did not answer counted as dead.
 
-**Fix.** So does one that reports a problem, applies nothing, and is of no use to the leader, for five minutes. One that is catching up, shut out, or only cut off from the leader does not.
+**Fix.** So does one that has said for five minutes that it cannot open its folders or recover. One that is catching up, shut out, or only cut off from the leader does not.
 
-**Cost.** A replica whose disk stays full for five minutes is replaced too.
+**Wrong guess.** At first any problem counted. A tester (a model) cut only the leader's connections to a healthy replica, which was then revoked.
+
+**What is left.** A disk that hangs, and gives no error, calls no spare.
 
 **Test.** `TestASpareReplacesAReplicaWhoseDiskIsDead`.

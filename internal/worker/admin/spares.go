@@ -33,7 +33,8 @@ var replacements = catalog.NewKind[replacement]("replacement").Unlisted()
 // spares puts a spare in the place of a dead replica of its zone. Every coordinator takes these steps, and each is safe to repeat.
 //
 //  1. The dead replica leaves the membership. If it stayed, the spare's vote would raise the quorum, and the spare's death stop the ledger.
-//  2. The spare copies the ledger as a learner, and the leader gives it a vote. If it dies first, another spare or the replica itself is called on.
+//  2. The spare copies the ledger as a learner, and the leader gives it a vote. If it dies first, another spare is called on.
+//     If the replica returns meanwhile, it votes again for as long as it runs.
 //  3. The dead replica is revoked.
 type spares struct {
 	service
@@ -100,8 +101,8 @@ func takesNoPart(m, leader ledger.Member) bool {
 	if m.Learner {
 		return !m.Up || m.Problem != "" || len(m.Waiting) > 0
 	}
-	cutOff := !m.Recovering && slices.Contains(m.Behind, leader.Name)
-	return slices.Contains(leader.Behind, m.Name) && (!m.Up || m.Problem != "" && !cutOff && !m.Excluded)
+	cannotStart := m.Recovering && m.Problem != "" && !m.Excluded
+	return slices.Contains(leader.Behind, m.Name) && (!m.Up || cannotStart)
 }
 
 func (s *spares) isDead(name string) bool {
@@ -169,6 +170,7 @@ func (s *spares) carryOn(ctx context.Context, snapshot *catalog.Snapshot, status
 	successor, called := memberOf(status, r.Spare)
 	votes := called && !successor.Learner
 	old, stillMember := memberOf(status, r.Dead)
+	_, lapsed := s.lapses[r.Dead]
 	switch {
 	case !enrolled || isLeaving(snapshot, spare): // An operator has taken over.
 		if mayReturn && !stillMember {
@@ -184,13 +186,12 @@ func (s *spares) carryOn(ctx context.Context, snapshot *catalog.Snapshot, status
 		return s.setMember(ctx, spare.Spec, false)
 	case works(old) && !called:
 		return s.callOff(ctx, r)
+	case deadEnrolled && lapsed && !old.Learner:
+		return s.setMember(ctx, dead.Spec, false)
 	case !called:
-		if deadEnrolled {
-			if err := s.setMember(ctx, dead.Spec, false); err != nil {
-				return err
-			}
-		}
 		return s.setMember(ctx, spare.Spec, true)
+	case mayReturn && !stillMember && s.Replicas.Reaches(r.Dead): // The copy may take hours, and its vote is of use meanwhile.
+		return s.setMember(ctx, dead.Spec, true)
 	case !s.isDead(r.Spare):
 		return nil
 	}
@@ -202,9 +203,6 @@ func (s *spares) carryOn(ctx context.Context, snapshot *catalog.Snapshot, status
 			}
 			return nil
 		})
-	}
-	if mayReturn { // As a learner it gets its vote back if it returns before the spare does.
-		return s.setMember(ctx, dead.Spec, true)
 	}
 	return nil
 }
