@@ -90,6 +90,10 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 	var trust shipping.Trust
 	refusal := shipping.ErrNone
 	slices.SortStableFunc(changes, func(a, b entry.Lasting) int { return cmp.Compare(a.After, b.After) })
+	inForce := map[string]bool{}
+	for _, change := range withoutLeftOut(changes) {
+		inForce[change.ID] = true
+	}
 	for _, change := range changes {
 		for _, w := range change.Writes {
 			encrypted, ok := enrol.StoredKeyring(entry.KV(w))
@@ -102,12 +106,14 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 				trust.Secrets = append(trust.Secrets, keys.BackupSecret())
 				trust.Secrets = append(trust.Secrets, keys.EarlierBackupSecrets...)
 			}
+			if inForce[change.ID] {
+				f.keyReplaced = refusal != nil
+			}
 		}
 	}
 	if len(trust.Secrets) == 0 {
 		return backup.Fetched{}, refusal
 	}
-	f.keyReplaced = refusal != nil
 	trust.Secrets = slices.CompactFunc(slices.SortedFunc(slices.Values(trust.Secrets), bytes.Compare), bytes.Equal)
 	// No certificate counts as revoked, since a backup outlasts the replicas that wrote it. A theft revokes the authority.
 	if trust.Signers, err = f.signers(new(knownApart), ""); err != nil {

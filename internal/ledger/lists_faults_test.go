@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
@@ -91,17 +92,20 @@ func TestAReplicaThatCannotReadItsListServesNobody(t *testing.T) {
 	})
 }
 
-func TestOnlyTheRevocationsOfAnAbandonedRecoveryOutlastIt(t *testing.T) {
+func TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 1)
 		n := s.Nodes[0]
 		n.OnlyRevokes = catalog.OnlyRevokes
 		putKey(t, s.Client(), time.Time{})
+		s.save(forgotten)
 		time.Sleep(mostLost)
 		old := s.Twin(n)
 		tape, _ := s.fetch()
 		s.takeArchive(s.restoreFrom(tape))
 		setDays(t, s.Client(), true, "north", 1)
+		s.save("so that the numbers jump")
+		remove(t, s.Client(), forgotten)
 		putKey(t, s.Client(), time.Now())
 		time.Sleep(mostLost)
 		n.Stop()
@@ -111,11 +115,15 @@ func TestOnlyTheRevocationsOfAnAbandonedRecoveryOutlastIt(t *testing.T) {
 		n.Start()
 		c := s.NewClient(identity.Coordinator)
 		setDays(t, c, true, "north", 2)
+		save(t, c, proposal(c, "north", forgotten))
 		status, err := c.Status(patient(t))
 		require.NoError(t, err)
 		s.takeArchive(status.Members[0])
 		time.Sleep(mostLost)
 		requireKeyRevoked(t, c)
+		require.Equal(t, 1, verdictsOfForgotten(t, c), "only the one from after the erasure")
+		retired, _ := s.archive.List(t.Context(), "retired-list-")
+		require.NotEmpty(t, retired)
 
 		n.Wipe()
 		tape, _ = s.fetch()
@@ -181,5 +189,46 @@ func TestAListThatIsRewrittenWhileItIsReadIsReadAgain(t *testing.T) {
 		list, _, err := store.ReadArchivedList(t.Context(), &stale{Archive: s.archive}, founding, store.ListTrust{Signers: s.trust().Signers})
 		require.NoError(t, err)
 		require.Len(t, list.Lasting, 1)
+	})
+}
+
+func TestWhatIsTakenFromTheArchiveIsItsLastWordAndIsMadeOnlyOnce(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		n, stored := s.Nodes[0], catalog.New(s.Client())
+		n.OnlyRevokes = func(w entry.Write) bool {
+			return catalog.OnlyRevokes(w) || w.Key == "tenant/as-a-hold" && len(w.Value) > 0
+		}
+		set := func(tenant catalog.Tenant) {
+			require.NoError(t, stored.Update(patient(t), func(tx *catalog.Tx) error {
+				catalog.Tenants.Put(tx, "north", tenant)
+				return nil
+			}))
+		}
+		redone := func() catalog.Tenant {
+			_, err := stored.Sync(patient(t))
+			require.NoError(t, errors.Join(err, stored.RedoTenants(patient(t))))
+			tenant, _ := catalog.Tenants.Get(stored.Snapshot(), "north")
+			return *tenant
+		}
+		set(catalog.Tenant{})
+		time.Sleep(mostLost)
+		tape := backUp(t, s.Cluster)
+		limited := catalog.Tenant{Closed: true, Countries: catalog.Countries{"US"}}
+		set(limited)
+		setDays(t, s.Client(), true, "as-a-hold", 1)
+		setDays(t, s.Client(), true, "as-a-hold", 0)
+		require.NoError(t, s.Client().AwaitArchive(patient(t)))
+		late, err := store.ReadNote(n.Credentials, "/"+store.NoteFile)
+		require.NoError(t, err)
+
+		restoreWithoutLists(t, tape, n)
+		require.Equal(t, limited, redone())
+		require.NotContains(t, allDays(t, s.Client()), "as-a-hold")
+		set(catalog.Tenant{})
+		n.Stop()
+		require.NoError(t, late.Write(n.Credentials, "/"+store.NoteFile))
+		n.Start()
+		require.Zero(t, redone())
 	})
 }

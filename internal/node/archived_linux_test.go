@@ -47,7 +47,9 @@ func TestNothingThatTakesARightAwaySucceedsWithoutTheArchive(t *testing.T) {
 		leaked := decoded[api.APIKey](c, "api-keys", "create", "--tenant", tenant, "--scope", "audit")
 		c.must("tenants", "add", "east")
 		c.must("fleet", "enrol", servers(), "--tenant", tenant)
-		c.must("nodes", "replace", "v6", "--force")
+		for range 2 { // The second token withdraws the first.
+			c.must("nodes", "replace", "v6", "--force")
+		}
 		c.stop("v7")
 		token := c.file(c.must("nodes", "replace", "v7", "--force"))
 

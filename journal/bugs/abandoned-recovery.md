@@ -6,8 +6,8 @@
 
 **Cause.** A recovery joins the lists of all histories, and the abandoned one had the highest revisions.
 
-**Fix.** With its first write in a turn, the archive's holder takes the revocations, holds and erasures from the lists of histories that it does not come from, and deletes those lists.
+**Fix.** With its first write in a turn, the archive's holder takes the revocations, holds and erasures from the lists of histories that it does not come from, and renames those lists.
 
-**Cost.** Their other changes are only logged. An erasure whose numbers are of the abandoned history is not taken, and must be repeated.
+**Cost.** Their other changes are only logged. An erasure is given this ledger's numbers by its time. A first fix dropped those, which a second tester (a model) showed.
 
-**Test.** `TestOnlyTheRevocationsOfAnAbandonedRecoveryOutlastIt`.
+**Test.** `TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt`.

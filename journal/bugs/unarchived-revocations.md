@@ -11,3 +11,5 @@
 **Cost.** Those commands get retry-later while the bucket is down. `nodes rotate` does not wait, nor does a second `fleet enrol` of the same keys.
 
 **Test.** `TestNothingThatTakesARightAwaySucceedsWithoutTheArchive`.
+
+**Wrong guesses.** That every withdrawal of a join token should wait. A second tester (a model) showed that a node's second token then never came while the bucket was down.

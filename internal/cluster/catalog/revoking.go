@@ -16,16 +16,24 @@ type effect int
 const (
 	// A routine write is answered at once, so that a cluster can be mended while its bucket is down.
 	routine effect = iota
-	// A restricting write is answered only once the archive has it. It may grant something too, as a new recovery key does.
+	// A restricting write is answered only once the archive has it.
 	restricting
-	// A revoking write is restricting, and grants nothing. So it may be applied on anyone's word.
+	// A revoking write is restricting, and ends or replaces a right without adding one. So a replica may take it from a list
+	// that a writer of the bucket could have cut short.
 	revoking
 )
 
 // redoEffects are kept by the Redo's name. One that is not here is restricting.
 var redoEffects = map[string]effect{
 	"border": routine, "zones": routine, "retention": routine, "keyrotation": routine, "serverterms": routine,
-	"node": revoking, "nodetoken": revoking, "sharedkey": revoking, "agentkeys": revoking, "fleettoken": revoking, "closure": revoking,
+	// A node's new join token withdraws the one before, and every recovery ends them all.
+	"nodetoken": routine,
+
+	// The ledger may be running on that very node, and on those keys.
+	"node": restricting, "noderotation": restricting,
+
+	"sharedkey": revoking, "agentkeys": revoking, "fleettoken": revoking, "closure": revoking,
+	"recoverykey": revoking, "auditkey": revoking, "countries": revoking,
 }
 
 func effectOf(w entry.Write) effect {
@@ -35,15 +43,16 @@ func effectOf(w entry.Write) effect {
 	switch kind, id, _ := strings.Cut(w.Key, "/"); kind {
 	case redoKind:
 		name, _, _ := strings.Cut(id, "/")
+		if name == "node" && revokesVerifier(w) {
+			return revoking
+		}
 		if known, found := redoEffects[name]; found {
 			return known
 		}
 		return restricting
 	case "revocation": // Every recovery revokes the certificates of the nodes before it, and one can be abandoned.
 		return restricting
-	case "removalpolicy":
-		return restricting
-	case "hold":
+	case "hold", "removalpolicy":
 		return revoking
 	case Listings.name:
 		if listing, err := decode[Listing](w.Value); err == nil && !listing.Revoked.IsZero() {
@@ -57,7 +66,18 @@ func effectOf(w entry.Write) effect {
 	return routine
 }
 
-// OnlyRevokes reports whether a listed write takes a right away, and gives none.
+// revokesVerifier tells that from the other ends of a node.
+func revokesVerifier(w entry.Write) bool {
+	type ended struct {
+		Value struct {
+			Revoked bool `json:"revoked"`
+		} `json:"value"`
+	}
+	node, err := decode[ended](w.Value)
+	return err == nil && node.Value.Revoked
+}
+
+// OnlyRevokes reports whether a listed write ends or replaces a right, and adds none.
 func OnlyRevokes(w entry.Write) bool { return effectOf(w) == revoking }
 
 // Restricts reports whether the change must be in the archive before it is answered. It is for a change that has made all of its writes.

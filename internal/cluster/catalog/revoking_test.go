@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/entry"
 )
 
 func (b borders) change(edit func(*Tx)) {
@@ -111,4 +112,11 @@ func TestRevokedKeysMakeRoomForNewOnes(t *testing.T) {
 	}
 	require.NoError(t, create("new"))
 	require.ErrorContains(t, create("one too many"), "not revoked")
+}
+
+func TestNoNodeThatTheLedgerMayRunOnIsEndedOnTheArchivesWord(t *testing.T) {
+	for value, taken := range map[string]bool{`{"name":"l3"}`: false, `{"name":"v1","revoked":true}`: true} {
+		ended := entry.Write{Key: "redo/node/1/a", Value: []byte("\x01" + `{"what":"ended a node","value":` + value + "}")}
+		require.Equal(t, taken, OnlyRevokes(ended))
+	}
 }

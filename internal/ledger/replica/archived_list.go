@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -135,7 +136,17 @@ func (e *engine) takeFromArchivedList(ctx context.Context, founding uint64, hist
 	if list.List, err = e.store.Lacks(list.List); err != nil {
 		return err
 	}
-	list.Removals = slices.DeleteFunc(list.Removals, func(r entry.Removal) bool { return max(r.UpTo, r.LostUpTo) >= history.Floor() })
+	foreign := func(r entry.Removal) bool { return max(r.UpTo, r.LostUpTo) >= history.Floor() }
+	var renumbered []entry.Removal
+	for _, r := range list.Removals {
+		if abandoned := history != e.store.Applied().History; abandoned && foreign(r) && !r.Expiry() {
+			if r, err = e.renumber(ctx, r); err != nil {
+				return err
+			}
+			renumbered = append(renumbered, r)
+		}
+	}
+	list.Removals = append(slices.DeleteFunc(list.Removals, foreign), renumbered...)
 	revocations, err := e.store.Lacks(entry.List{Lasting: e.revocationsIn(list.Lasting)})
 	if err != nil {
 		return err
@@ -155,14 +166,32 @@ func (e *engine) takeFromArchivedList(ctx context.Context, founding uint64, hist
 	return e.owe(list)
 }
 
+// renumber makes an abandoned history's erasure cover the verdicts that this ledger had saved by its time.
+func (e *engine) renumber(ctx context.Context, r entry.Removal) (entry.Removal, error) {
+	before, err := e.store.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, ToMs: cmp.Or(r.KeptFromMs, r.AtMs), Limit: 1})
+	own := entry.Removal{ID: r.ID, Tenant: r.Tenant, Subject: r.Subject, KeptFromMs: r.KeptFromMs, AtMs: r.AtMs, By: r.By, MadeIn: e.store.Applied().History}
+	if len(before.Saved) > 0 {
+		own.UpTo = before.Saved[0].Seq
+	}
+	return own, err
+}
+
 // revocationsIn returns the parts of the changes that only revoke. Each has an id of its own, so that a list can still bring the whole.
 func (e *engine) revocationsIn(changes []entry.Lasting) (parts []entry.Lasting) {
 	if e.cfg.OnlyRevokes == nil {
 		return nil
 	}
-	for _, part := range changes {
+	taken := map[string]bool{}
+	takes := func(w entry.Write) bool {
+		lifted := taken[w.Key] && len(w.Value) == 0 // as a hold is
+		return lifted || e.cfg.OnlyRevokes(w)
+	}
+	for _, part := range slices.SortedStableFunc(slices.Values(changes), func(a, b entry.Lasting) int { return cmp.Compare(a.After, b.After) }) {
 		part.ID = strings.TrimSuffix(part.ID, revocationsSuffix) + revocationsSuffix
-		part.Writes = slices.DeleteFunc(slices.Clone(part.Writes), func(w entry.Write) bool { return !e.cfg.OnlyRevokes(w) })
+		part.Writes = slices.DeleteFunc(slices.Clone(part.Writes), func(w entry.Write) bool { return !takes(w) })
+		for _, w := range part.Writes {
+			taken[w.Key] = true
+		}
 		if len(part.Writes) > 0 {
 			parts = append(parts, part)
 		}

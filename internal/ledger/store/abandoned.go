@@ -1,17 +1,20 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 )
 
 // A recovery joins the lists of all histories, and takes the highest revision for the last word. That is wrong of a history which
 // the operator has given up, such as a recovery that was started before the old disks came back: its revisions are higher than any
 // that the ledger will reach, and it has revoked the ledger's own replicas.
 
-// RetireAbandoned follows Keep. Once in each turn of the claim, it deletes the lists of the histories that this ledger does not come
+// RetireAbandoned follows Keep. Once in each turn of the claim, it renames the lists of the histories that this ledger does not come
 // from. First, salvage takes their revocations and erasures.
 func (a *ListArchiver) RetireAbandoned(ctx context.Context, salvage func(_ context.Context, founding uint64, abandoned entry.History) error) error {
 	if a.retiredIn == a.turn {
@@ -35,13 +38,29 @@ func (a *ListArchiver) RetireAbandoned(ctx context.Context, salvage func(_ conte
 			return err
 		}
 		for _, name := range names {
-			if err := s.opts.Archive.Delete(ctx, name); err != nil {
-				return fmt.Errorf("delete the list of %v: %w", history, err)
+			if err := retire(ctx, s.opts.Archive, name); err != nil {
+				return fmt.Errorf("retire the list of %v: %w", history, err)
 			}
 		}
 	}
 	a.retiredIn = a.turn
 	return nil
+}
+
+// retire gives an object a name that no recovery reads. It may be the only record of a change that could not be taken.
+func retire(ctx context.Context, archive pack.Archive, name string) error {
+	object, size, err := archive.Open(ctx, name)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(io.NewSectionReader(object, 0, size))
+	if err != nil {
+		return err
+	}
+	if err := archive.Put(ctx, "retired-"+name, bytes.NewReader(content), size); err != nil {
+		return err
+	}
+	return archive.Delete(ctx, name)
 }
 
 // abandonedLists returns the names of their objects, by history.

@@ -236,6 +236,9 @@ func (last lastWrites) add(l entry.Lasting) {
 // made is the key's latest lasting write in this ledger, if any. While the key is as that left it, the revision of that
 // change dates it. The key's own revision cannot: a deleted key has none, and one that a shorter list wrote has a new one.
 func (s *Store) writeAgain(txn *entry.Txn, w entry.Write, after uint64, made listedWrite) (skipped bool, err error) {
+	if made.id != "" && made.after == after && bytes.Equal(made.value, w.Value) { // That part of the change came from the archive.
+		return false, nil
+	}
 	rows, err := s.Scan(entry.Range{From: w.Key, To: w.Key + "\x00"})
 	var current entry.Entry
 	if len(rows.Entries) > 0 {
