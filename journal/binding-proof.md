@@ -7,7 +7,7 @@ Those faults went into the seeded simulation first, where all failed on the old 
 
 | The old proof assumed | The rule now |
 |---|---|
-| A replica's earlier run has ended, so any later commit is safe | A promise leaves a fence: the generations of the runs that it vouches for. The barrier comes down only through a leader whose majority knows that fence |
+| A replica's earlier run has ended, so any later commit is safe | A promise leaves a fence: the generations of the runs that it vouches for. The barrier comes down only through a leader that has taken it up, and no replica gets a later term or entry before it has too |
 | A coordinator's disk says what it has returned | The log lists processes, and only the listed process can promise |
 | A coordinator that is off the list returns nothing | It can serve a later history, whose list begins afresh. So every enrolled coordinator stays listed |
 | What a replica has applied stays committed | A replica forgets a change of members that a proof gave up, and does not wait for a peer that a proof has shut out |
@@ -19,7 +19,8 @@ Those faults went into the seeded simulation first, where all failed on the old 
 |---|---|
 | Remove the proof, and wait as 0.5.1 did | Simplest, but any restart beside a dead replica stops all checks. Kept for cluster version 2, whose messages cannot carry a fence |
 | Refuse terms before the ticket | The old side can reach a later term too. Not built |
-| Have only the leader take the fence | Its follower can then elect the earlier run, and both sides have the coordinator's mark. So a majority must know it |
+| Have only the leader take the fence | Its follower can then elect the earlier run, and both sides have the coordinator's mark. Not enough |
+| Have a majority know the fence | Built first. The model showed that the copy counts in that majority, while its original votes in another |
 | Let a restarted process promise, if the kernel's boot id is the same | That shows that the earlier process has ended, but not that its folder is current. Not built |
 | Have every new process be vouched for by a running one | Sound without verifiers. But beside a dead replica, a reboot of the only coordinator would stop all checks. Not built |
 | Drop silent coordinators, and have a new history reach most verifiers first | A recovery must be able to serve before its verifiers are back. Not built |
@@ -42,7 +43,7 @@ The verifiers' part is not in the model, and is not exact. Their marks are up to
 and most verifiers change sides within that second, both sides can return verdicts. They can too if the copy takes a coordinator for its witness that cannot reach the original's side.
 A coordinator whose disk is lost just after its promise is like such a copy.
 
-A ledger that `recover` makes can have new coordinators, which the old ledger's proof does not ask.
+A ledger that `recover` makes can have new coordinators, which the old ledger's proof does not ask. Nor does a proof learn of [a force that no coordinator has seen](bugs/unserved-force-beside-a-proof.md).
 
 ## Wrong guesses
 

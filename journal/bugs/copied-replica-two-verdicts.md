@@ -6,7 +6,7 @@
 
 **Cause.** The proof assumed that a replica's earlier run had ended, so a coordinator's barrier came down with any leader.
 
-**Fix.** A promise now leaves the generations of the runs that it vouches for, and the coordinator serves again only through a leader whose majority has dropped all earlier runs.
+**Fix.** A promise now leaves the generations of the runs that it vouches for, and the coordinator serves again only through a leader that has dropped all earlier runs. Nobody gets a later term or entry before it has dropped them too.
 
 **Cost.** Check-ins, promises and `ledger-promises` carry the fence, from cluster version 3. Before that there is no proof.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The same.
 
-**Fix.** A promise now leaves the generations of the runs that it vouches for, and the coordinator serves again only through a leader whose majority has dropped all earlier runs.
+**Fix.** A promise now leaves the generations of the runs that it vouches for, and the coordinator serves again only through a leader that has dropped all earlier runs. Nobody gets a later term or entry before it has dropped them too.
 
 **Cost.** See [A proof that binds](../binding-proof.md).
 
-**Test.** `TestRandomTwinsBesideAProof`, and `TestABarrierComesDownOnlyOnceAMajorityKnowsItsFence`.
+**Test.** `TestRandomTwinsBesideAProof`, and `TestNoEntryReachesAVoterThatHasNotHeardOfTheCopy`.

@@ -89,18 +89,27 @@ func TestWithoutTheFenceATwinLosesAReturnedEntry(t *testing.T) {
 	t.Fatal("the simulation is too gentle to find what the fence prevents")
 }
 
-// Otherwise the follower could elect an earlier run that only the leader has dropped, and both sides would have the coordinator's mark.
-func TestABarrierComesDownOnlyOnceAMajorityKnowsItsFence(t *testing.T) {
+// The model found this. The absent voter would have the coordinators' marks, and could still elect with the original.
+func TestNoEntryReachesAVoterThatHasNotHeardOfTheCopy(t *testing.T) {
 	t.Parallel()
 	s := newService(t, 1, 3, Config{})
-	leader := s.leader()
-	copied := s.machine(s.followers(leader))
-	s.crash(copied)
-	runs := entry.Generations{copied.name: {Number: leader.node.generations[copied.name].Number + 1}}
-	checkIn := entry.CheckIn{Name: "x", Number: 1, Barrier: 2, Fence: entry.Fence{History: leader.node.known.History, Runs: runs}}
-	s.on(leader, func(n *Node) { require.Error(t, n.HearCheckIn(checkIn)) })
-	s.run(2 * greetTicks)
-	s.on(leader, func(n *Node) { require.NoError(t, n.HearCheckIn(checkIn)) })
+	absent := s.leader()
+	withTwin, _ := s.copyReplica(absent)
+	s.moveAll(withTwin)
+	require.True(t, s.returns(200))
+	s.on(s.twin, func(n *Node) { n.HandOver() })
+	s.play(40)
+	leader, parted := s.leader(), s.hears
+	s.hears = func(from, to *machine) bool {
+		return parted(from, to) || from == leader && to == absent || from == absent && to == leader
+	}
+	s.blocked = func(from, to string, m Message) bool {
+		return from == leader.name && to == absent.name && !m.kind.replicates()
+	}
+	s.play(40)
+	require.NotSame(t, s.twin, leader, "only a session from before the copy needs no greeting")
+	require.Less(t, absent.node.last.Term, s.twin.node.recovery.spent)
+	require.Less(t, absent.node.state.Term, s.twin.node.recovery.spent)
 }
 
 func TestACopyOfACoordinatorCannotPromiseForTheOriginal(t *testing.T) {

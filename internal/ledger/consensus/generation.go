@@ -56,6 +56,7 @@ func (n *Node) hearGenerations(p *peer, m Message) bool {
 		return false
 	}
 	p.knows = m.generations
+	p.uninformed = !p.knows.Covers(n.mustKnow)
 	return true
 }
 
@@ -84,22 +85,28 @@ func (n *Node) learnGenerations(heard entry.Generations) bool {
 
 // takeFence drops the runs that a coordinator has promised not to rely on. It returns false if this is one of them.
 func (n *Node) takeFence(fence entry.Fence) bool {
-	return !n.boundBy(fence) || n.learnGenerations(fence.Runs)
-}
-
-func (n *Node) boundBy(fence entry.Fence) bool {
-	return fence.History == entry.HistoryOf(n.state.Term) && !n.cfg.skipFence
-}
-
-// mostKnow reports whether a majority has dropped the runs that a fence shuts out. Every later leader then learns of that from its voters.
-func (n *Node) mostKnow(fence entry.Fence) bool {
-	var knowing int
-	for _, name := range n.membership.Voters() {
-		if name == n.cfg.Name || n.peer(name).knows.Covers(fence.Runs) {
-			knowing++
-		}
+	if fence.History != entry.HistoryOf(n.state.Term) || n.cfg.skipFence {
+		return true
 	}
-	return !n.boundBy(fence) || knowing >= n.membership.Quorum()
+	if !n.learnGenerations(fence.Runs) {
+		return false
+	}
+	if !n.mustKnow.Covers(fence.Runs) {
+		n.requireGenerations()
+	}
+	return true
+}
+
+// requireGenerations holds back Raft's messages to each peer until it has dropped all the runs that this replica has.
+// It is called for each new term and fence. So whoever has a term or an entry from after a proof refuses the earlier runs too.
+func (n *Node) requireGenerations() {
+	if n.cfg.skipRecount || n.cfg.skipRecovery || n.cfg.skipGenerations {
+		return
+	}
+	n.mustKnow = n.generations
+	for _, p := range n.peers {
+		p.uninformed = !p.knows.Covers(n.mustKnow)
+	}
 }
 
 // dropRun stops counting all that a peer's last run has said, and withdraws its token.

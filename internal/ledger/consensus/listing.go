@@ -81,7 +81,7 @@ func (n *Node) HearCheckIn(c entry.CheckIn) error {
 		return ErrNotLeader
 	}
 	defer n.drain()
-	if !n.takeFence(c.Fence) || c.Barrier != 0 && !n.mostKnow(c.Fence) {
+	if !n.takeFence(c.Fence) {
 		return ErrNotLeader
 	}
 	n.listing.checkIns[c.Run()] = checkIn{c, n.ticks}

@@ -134,7 +134,8 @@ type Node struct {
 	membershipIndex uint64           // of the last entry that proposed one
 	peers           map[uint64]*peer
 	generations     entry.Generations
-	outbidAt        int // the first tick at which it may take a later generation again
+	mustKnow        entry.Generations // see requireGenerations
+	outbidAt        int               // the first tick at which it may take a later generation again
 
 	ticks      int
 	applied    uint64
@@ -217,6 +218,7 @@ func New(cfg Config) (*Node, error) {
 	n.recovery.settled = cfg.skipRecovery
 	n.reopen(cfg.Earlier)
 	n.resume(cfg.Resume)
+	n.mustKnow = n.generations
 	n.commitNoted()
 	n.beginRound()
 	return n, nil

@@ -26,7 +26,7 @@ const (
 //     been silent, since any may have served a history that a force or a restore began.
 //   - The past: each promises that it has returned nothing beyond the best log.
 //   - The future: each raises its barrier, and keeps the generations of the majority's runs as its fence. The barrier comes
-//     down only through a leader whose majority has dropped all earlier runs.
+//     down only through a leader that has dropped all earlier runs, and sends entries only to those that have too.
 //   - The term: the replica spends one that is far past any heard of, the ticket. The coordinators keep that, so that the
 //     next proof goes past it too.
 //

@@ -31,6 +31,8 @@ type peer struct {
 	shutOut, later bool
 	// knows has the generations that it last listed.
 	knows entry.Generations
+	// uninformed says that those do not cover Node.mustKnow.
+	uninformed bool
 	// unanswered has the nonces of asks that wait for its generation to be noted.
 	unanswered []uint64
 	pace       pace
@@ -215,7 +217,7 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 	}
 	switch p, appends := n.member(m.GetTo()), m.GetType() == raftpb.MsgApp; {
 	case p == nil: // the phantom
-	case p.got == 0:
+	case p.got == 0 || p.uninformed:
 		n.askForToken(p)
 	case appends && n.dropEmpty && len(m.GetEntries()) == 0:
 	case appends && n.feeds(p):

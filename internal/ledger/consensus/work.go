@@ -111,6 +111,9 @@ func (n *Node) drain() {
 			}
 		}
 		if !raft.IsEmptyHardState(ready.HardState) {
+			if ready.GetTerm() > n.state.Term {
+				n.requireGenerations()
+			}
 			if ready.GetTerm() > n.state.Term && n.leader == raft.None {
 				n.noteTerm()
 			}

@@ -69,6 +69,11 @@ func (m model) withForces() model {
 	return m
 }
 
+func (m model) withUnservedForces() model {
+	m.unserved = true
+	return m.withForces()
+}
+
 func (m model) walking(walks int) model {
 	m.walks = walks
 	return m.stepByStep()
@@ -155,6 +160,7 @@ var thorough = []check{
 	{"walk: built", harmless, on5(built, 8, 5).among(3).walking(walks)},
 
 	{"built, with a force", verdictLost, on3(built, 3, 2).inOneStep().withForces()},
+	{"bound, with a force that nobody has served", verdictLost, on3(bound, 2, 2).inOneStep().withUnservedForces()},
 	{"bound, with a force", harmless, on3(bound, 2, 2).inOneStep().withForces()},
 	{"bound, with no fence", verdictTwice, on3(bound&^fence, 2, 0).withTwins()},
 	{"bound, a replica runs twice", harmless, on3(bound, 3, 0).withTwins()},

@@ -36,3 +36,12 @@ func (s *state) beginHistory(e ref) {
 	first.roster = first.listed() | s.entries[0].roster
 	first.joining = 0
 }
+
+func (s *state) forceIsUnserved() bool {
+	for _, e := range s.entries[:s.written] {
+		if e.returned && e.term >= forcedTerm {
+			return false
+		}
+	}
+	return s.forced
+}

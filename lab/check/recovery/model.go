@@ -68,6 +68,8 @@ type model struct {
 	atOnce bool
 	// twins allows one replica to run twice, and forces allows one force.
 	twins, forces bool
+	// unserved lets a disk be put back after a force, though no coordinator has yet returned anything of the new history.
+	unserved bool
 	// walks, if set, is how many random runs to make in place of an exhaustive search.
 	walks int
 	// These do nothing and hear nothing. A search for safety needs none, since any node may stand still in it.

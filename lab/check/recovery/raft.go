@@ -16,7 +16,7 @@ func (m *model) write(s *state, r int, out, roster set) ref {
 	l, e := &s.replicas[r], s.written
 	s.entries[e] = entry{parent: l.log, term: l.term, index: s.entries[l.log].index + 1, out: out, roster: roster, acks: only(r)}
 	s.entries[e].joining, s.entries[e].ticket = s.entries[l.log].joining, s.entries[l.log].ticket
-	s.entries[e].fenced = m.with(fence) && s.knowing().has(r) && s.knowing().size() >= m.majority()
+	s.entries[e].fenced = m.with(fence) && s.knowing().has(r)
 	s.beginHistory(e)
 	s.written++
 	l.log = e
@@ -118,6 +118,9 @@ func (m *model) replicate(s *state, l int, next visit) {
 		}
 		for upTo := s.replicas[l].log; s.entries[upTo].term == term; upTo = s.entries[upTo].parent {
 			t := *s
+			if s.entries[upTo].fenced || s.copied&(only(l)|only(f)) != 0 {
+				m.passOn(&t, only(l)|only(f))
+			}
 			t.follow(f, term)
 			if !s.holds(to.log, upTo) {
 				t.replicas[f].log = upTo
@@ -188,7 +191,7 @@ func (m *model) crash(s *state, r int, next visit) {
 
 	forgetful := m.forgetful(s) | only(r)
 	for log := range s.written {
-		if forgetful.size() >= m.majority() || s.behind(s.replicas[r].log, log) {
+		if forgetful.size() >= m.majority() || s.behind(s.replicas[r].log, log) || !m.unserved && s.forceIsUnserved() {
 			continue
 		}
 		t := whole

@@ -36,7 +36,7 @@ type entry struct {
 	returned  bool
 	// heldByAll is set if somebody is joining, and there has been a moment at which every replica followed with this entry.
 	heldByAll bool
-	// fenced is set if its leader and a majority refused the original of a copied replica when it was written.
+	// fenced is set if its leader refused the original of a copied replica when it was written. Whoever takes it learns that.
 	fenced bool
 }
 

@@ -63,8 +63,8 @@ func (m *model) hearOfCopy(s *state, p int, next visit) {
 	}
 }
 
-// passesFence reports whether a coordinator takes an entry. The first after a promise or a start must have been written when
-// a majority knew its fence. Later ones need only come from a log that has its mark.
+// passesFence reports whether a coordinator takes an entry. The first after a promise or a start must have been written by
+// a leader that knew its fence. Later ones need only come from a log that has its mark.
 func (m *model) passesFence(s *state, c int, e ref) bool {
 	co := &s.coordinators[c]
 	return !co.fenced || s.holds(e, co.mark) && (co.mark >= co.barrier || s.entries[e].fenced)
