@@ -13,7 +13,8 @@ A removed coordinator cannot be asked, so its lease is always waited out. The wa
 The first plan was to refuse the verdict where it is saved. That comes after the address has gone abroad. It also cannot tell a challenge that was asked for just before the answer
 from one just after, so it would void checks in flight at each upload.
 
-**Cost.** One call to each other coordinator for each such change, on a new route, `/v1/peer-sync`. While a coordinator is down or runs an earlier release, each such change takes 5.6 s. Checks do no more work.
+**Cost.** One call to each other coordinator for each such change, on a new route, `/v1/peer-sync`. While a coordinator is down, each such change takes 5.6 s. Checks do no more work.
+At first an earlier release's coordinator cost that wait too, and the drill of an upgrade ran out of time. It is now asked about an API key that does not exist, which it refuses only after it has read the ledger.
 A change that an earlier release's coordinator answers does not wait.
 
 **What it rests on.** A lease is counted on the coordinator's monotonic clock. One whose clock stands still, as a suspended machine's may, wakes with the rest of its lease, until its next read of the ledger.

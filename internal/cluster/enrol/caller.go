@@ -43,9 +43,6 @@ func (c *Caller) Reset() { c.transport.CloseIdleConnections() }
 
 // Post sends in to the coordinator at addr, and decodes its answer into out.
 func (c *Caller) Post(ctx context.Context, addr, path string, in, out any) error {
-	if current := c.id.Certificate(); c.shown.Swap(current) != current {
-		c.Reset()
-	}
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
@@ -53,6 +50,14 @@ func (c *Caller) Post(ctx context.Context, addr, path string, in, out any) error
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return err
+	}
+	return c.Do(request, out)
+}
+
+// Do sends a request to a coordinator, and decodes its answer into out.
+func (c *Caller) Do(request *http.Request, out any) error {
+	if current := c.id.Certificate(); c.shown.Swap(current) != current {
+		c.Reset()
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
@@ -65,7 +70,7 @@ func (c *Caller) Post(ctx context.Context, addr, path string, in, out any) error
 	}
 	problem := new(api.Problem)
 	if json.UnmarshalRead(answer, problem) != nil {
-		return fmt.Errorf("%s answered %s", addr, response.Status)
+		return fmt.Errorf("%s answered %s", request.URL.Host, response.Status)
 	}
 	return problem
 }

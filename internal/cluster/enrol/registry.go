@@ -180,12 +180,12 @@ func (r *Registry) RevokeVerifier(tx *catalog.Tx, name string) (map[string]catal
 	if len(revoked) == 0 && !invited {
 		return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
 	}
-	tx.VoidJudgements()
 	tx.Describe("revoked the verifier %s", name)
 	if node, _ := Read(tx, name); node.Role() == identity.Verifier {
 		endedNodes.List(tx, endedNode{Name: name, Joined: node.Joined, Revoked: true}, "revoked the verifier %s", name)
 		return revoked, r.remove(tx, node)
 	}
+	tx.VoidJudgements() // as a removal does
 	return revoked, nil
 }
 

@@ -5,8 +5,7 @@
 // to its verifiers. So, as with any lease, the writer waits. Each other coordinator is asked to read the ledger, and the
 // change is answered once all have, or else once every lease from before the change has run out.
 //
-// Silence, a refused connection and an earlier release that lacks the route are alike: none shows that a coordinator
-// has stopped, so each costs the whole wait.
+// Neither silence nor a refused connection shows that a coordinator has stopped, so each costs the whole wait.
 package spread
 
 import (
@@ -14,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
@@ -118,7 +118,11 @@ func (s *Spreader) await(ctx context.Context) error {
 func (s *Spreader) sync(ctx context.Context, p peer) {
 	for ctx.Err() == nil {
 		var answer synced
-		if err := s.caller.Post(ctx, p.address, syncPath, struct{}{}, &answer); err == nil && answer.Name == p.name {
+		err := s.caller.Post(ctx, p.address, syncPath, struct{}{}, &answer)
+		if codeOf(err) == api.CodeNotFound {
+			err = s.syncEarlier(ctx, p.address, &answer)
+		}
+		if err == nil && answer.Name == p.name {
 			return
 		}
 		_ = sleep.For(ctx, askAgain) // The loop ends with ctx.
