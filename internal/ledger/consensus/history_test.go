@@ -60,6 +60,7 @@ func TestEmptyReplicasCarryNoHistoryToAnotherCluster(t *testing.T) {
 	for _, other := range []*machine{m[0], m[2]} {
 		require.Equal(t, history, entry.HistoryOf(other.term()))
 	}
+	require.Equal(t, restored.Cluster, m[1].node.state.Cluster, "it must not join the ledger that the restore replaced")
 }
 
 // A start applies only as far as its log shows commits, which damage can put before the last force.
