@@ -46,4 +46,4 @@ A longer copy of it gave 48,372, 61,540, 53,053 and 62,087 bytes at 5, 21, 36 an
 
 - With 10,000 tenants a directory has about 1.7 MB, so that look reads some 8 GB for each pass that has expiries. Each member's own times could narrow it.
 - Packs of 0.5.1 keep their own spans, since they have no heads.
-- If two replicas have different windows and happen to cut one pack alike, one can delete it with its group while the other still names it. That one then reports a lost pack, all of whose verdicts had expired. This is by reading, and has no test.
+- If two replicas have different windows and happen to cut one pack alike, one can delete it with its group while the other still names it. That one then reports a lost pack, all of whose verdicts had expired. [That is open.](bugs/expired-pack-reported-lost.md)

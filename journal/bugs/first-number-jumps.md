@@ -18,3 +18,5 @@ A run is a random number that a replica draws at each start, and keeps only in m
 The numbers can still jump if a replica restarts while the cluster is being founded.
 
 **Tests.** `TestAFoundersLateRoundDoesNotEndTheFirstEpoch` scripts the race, and failed before. `TestRandomFoundingsAreNotDoubted` is seeded. `TestMachinesPutBackToBeforeTheFoundingAreDoubted` guards the other side.
+
+**Open.** `TestKnownARestartDuringTheFoundingKeepsTheFirstNumbers` shows the restart, and is expected to fail.
