@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net"
 	"time"
 )
 
@@ -10,10 +9,10 @@ import (
 const redialEvery = 2 * time.Second
 
 // redial dials, and while that hangs it makes short dials beside it. Only the first dial's failure counts.
-func redial(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+func redial[Conn any](ctx context.Context, hangUp func(Conn) error, dial func(context.Context) (Conn, error)) (none Conn, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conns, failed := make(chan net.Conn), make(chan error, 1)
+	conns, failed := make(chan Conn), make(chan error, 1)
 	try := func(limited context.Context) error {
 		conn, err := dial(limited)
 		if err != nil {
@@ -22,7 +21,7 @@ func redial(ctx context.Context, dial func(context.Context) (net.Conn, error)) (
 		select {
 		case conns <- conn:
 		case <-ctx.Done():
-			_ = conn.Close() // nobody wants it any more
+			_ = hangUp(conn) // nobody wants it any more
 		}
 		return ctx.Err()
 	}
@@ -36,7 +35,7 @@ func redial(ctx context.Context, dial func(context.Context) (net.Conn, error)) (
 		case conn := <-conns:
 			return conn, nil
 		case err := <-failed:
-			return nil, err
+			return none, err
 		case <-ticks:
 			go func() {
 				// It goes without the call's trace, which would put off the deadline of a call that has found another connection.

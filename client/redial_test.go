@@ -21,7 +21,7 @@ func TestAHealedNetworkIsNoticedSoonAndASlowOneIsWaitedFor(t *testing.T) {
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
 			defer cancel()
-			conn, err := redial(ctx, func(ctx context.Context) (net.Conn, error) {
+			conn, err := redial(ctx, net.Conn.Close, func(ctx context.Context) (net.Conn, error) {
 				var answered <-chan time.Time
 				if time.Since(began) >= c.cutFor {
 					answered = time.After(c.takes)
@@ -47,7 +47,7 @@ func TestOnlyTheFirstDialIsTraced(t *testing.T) {
 		ctx, cancel := context.WithTimeout(httptrace.WithClientTrace(t.Context(), new(httptrace.ClientTrace)), 5*redialEvery/2)
 		defer cancel()
 		var dials, traced atomic.Int32
-		_, err := redial(ctx, func(ctx context.Context) (net.Conn, error) {
+		_, err := redial(ctx, net.Conn.Close, func(ctx context.Context) (net.Conn, error) {
 			if dials.Add(1); httptrace.ContextClientTrace(ctx) != nil {
 				traced.Add(1)
 			}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -150,7 +152,7 @@ func (s *stream) retire() {
 // run is the stream's whole life. When that ends, so do its open calls.
 func (s *stream) run() {
 	began, trusting := time.Now(), s.transport.get()
-	conn, err := s.dial(trusting)
+	conn, err := s.connect(trusting)
 	if err == nil {
 		defer func() { _ = conn.CloseNow() }()
 		go func() { s.end(s.read(conn)) }()
@@ -172,8 +174,25 @@ func (s *stream) run() {
 	s.retire()
 }
 
-func (s *stream) dial(trusting *http.Transport) (*websocket.Conn, error) {
-	ctx, cancel := context.WithTimeout(context.WithValue(s.ctx, callKey{}, s.ctx), connectTimeout)
+// connect makes the stream's connection. With one URL nothing else would end a handshake that hangs, as one does that a
+// load balancer has passed to a frozen coordinator. So others are tried beside it, until the upgrade has been
+// sent, which has its own short limit.
+func (s *stream) connect(trusting *http.Transport) (*websocket.Conn, error) {
+	if !s.oneURL {
+		return s.dial(s.ctx, trusting)
+	}
+	var upgrading atomic.Bool
+	traced := httptrace.WithClientTrace(s.ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { upgrading.Store(true) }})
+	return redial(traced, (*websocket.Conn).CloseNow, func(ctx context.Context) (*websocket.Conn, error) {
+		if upgrading.Load() {
+			return nil, errClosed
+		}
+		return s.dial(ctx, trusting)
+	})
+}
+
+func (s *stream) dial(ctx context.Context, trusting *http.Transport) (*websocket.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, callKey{}, s.ctx), connectTimeout)
 	defer cancel()
 	upgrading := trusting.Clone() // It waits behind no request for a connection.
 	upgrading.ResponseHeaderTimeout = upgradeTimeout

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -31,12 +32,17 @@ func withFirstStream(t *testing.T, first http.HandlerFunc) (*client.Client, *ato
 		}
 	}))
 	t.Cleanup(server.Close)
+	return onlyClientOf(t, server), streams
+}
+
+func onlyClientOf(t *testing.T, server *httptest.Server) *client.Client {
+	t.Helper()
 	config := client.Config{URLs: []string{server.URL}, RootCAs: x509.NewCertPool()}
 	config.RootCAs.AddCert(server.Certificate())
 	c, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
-	return c, streams
+	return c
 }
 
 // saying reads a stream, and sends one of the messages for each that it gets.
@@ -179,4 +185,32 @@ func TestAStreamWhoseCoordinatorIsReadyButCannotServeIsReplaced(t *testing.T) {
 		_, err := c.SubmitOnce(t.Context(), api.Submission{})
 		return err == nil
 	}, 20*time.Second, 50*time.Millisecond)
+}
+
+// losingFirst takes its first connection, and never reads from it.
+type losingFirst struct {
+	net.Listener
+	lost net.Conn
+}
+
+func (l *losingFirst) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil && l.lost == nil {
+		l.lost = conn
+		return l.Listener.Accept()
+	}
+	return conn, err
+}
+
+func TestAHungHandshakeHoldsUpNoStream(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(coordinator(saved))
+	server.Listener = &losingFirst{Listener: server.Listener}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	// The first handshake would be given up only after 30 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+	defer cancel()
+	_, err := onlyClientOf(t, server).SubmitOnce(ctx, api.Submission{Token: "a"})
+	require.NoError(t, err)
 }

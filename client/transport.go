@@ -81,7 +81,7 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 		opens = new(opening)
 	}
 	opens.abortWith(cancel)
-	conn, err := redial(ctx, func(ctx context.Context) (net.Conn, error) {
+	conn, err := redial(ctx, net.Conn.Close, func(ctx context.Context) (net.Conn, error) {
 		return sockets.Default.Dial(ctx, netip.Addr{}, network, address)
 	})
 	if err != nil {

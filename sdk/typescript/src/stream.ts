@@ -91,6 +91,10 @@ export class Stream {
       .on("close", (code) => this.#fail(new Error(`the stream to ${url} was closed with the status ${code}`)));
   }
 
+  get connected(): boolean {
+    return this.#watch !== undefined;
+  }
+
   /** Sends calls together, and gives a promise of each one's answer. If `left` aborts, they are given up. */
   send(word: Word, bodies: string[], left: Cancellation): Promise<Result>[] {
     this.#usedAt = this.#now;

@@ -27,6 +27,8 @@ const idleMs = 30_000;
 const [plainForMs, plainBrieflyMs] = [60_000, 2000];
 /** With one URL, a stream this old leaves an overloaded coordinator, so handshakes add little to the load. With more, the pool moves the calls. */
 const moveWhenFullMs = 5000;
+/** With one URL, new calls wait no longer for a handshake, which a load balancer may have passed to a frozen coordinator. */
+const redialMs = 2000;
 
 const paths = { ask: "/v1/challenges", prepare: "/v1/preparations", submit: "/v1/verdicts" };
 export type CallKind = keyof typeof paths;
@@ -34,7 +36,9 @@ export type CallKind = keyof typeof paths;
 export class Transport {
   readonly #agent: AnyAgent;
   readonly #options;
-  #stream: Stream | undefined;
+  /** The oldest first. There is more than one only after a slow handshake. */
+  #streams: Stream[] = [];
+  #dialledAt = -Infinity;
   #plainUntil = -Infinity;
 
   constructor(
@@ -54,11 +58,7 @@ export class Transport {
     const plain = (body: string | undefined) => this.fetch(paths[kind], body, signal);
     // A body that is too long could end the stream. It comes alone.
     if (performance.now() < this.#plainUntil || Buffer.byteLength(bodies[0] ?? "") > maxBodyBytes) return bodies.map(plain);
-    if (!this.#stream || this.#stream.retired) {
-      const options = { ...this.#options, handshakeTimeout: connectTimeoutMs };
-      this.#stream = new Stream(this.url, options, callTimeoutMs, this.oneURL ? moveWhenFullMs : Infinity);
-    }
-    return this.#stream.send(kind, bodies, signal).map((answer, i) =>
+    return this.#stream().send(kind, bodies, signal).map((answer, i) =>
       answer.catch((error: unknown) => {
         if (error instanceof BrokenConnectionError) this.#dropIdle();
         if (!(error instanceof NoStreamError)) throw error;
@@ -84,8 +84,20 @@ export class Transport {
 
   /** Gives up the connections of a coordinator that has fallen silent. New ones are quicker than TCP to notice a healed network. */
   abandon(reason: Error): void {
-    this.#stream?.end(reason);
+    for (const stream of this.#streams) stream.end(reason);
     this.#dropIdle();
+  }
+
+  #stream(): Stream {
+    this.#streams = this.#streams.filter(({ retired }) => !retired);
+    const hung = this.oneURL && performance.now() - this.#dialledAt > redialMs;
+    const usable = this.#streams.find(({ connected }) => connected) ?? (hung ? undefined : this.#streams.at(-1));
+    if (usable) return usable;
+    const options = { ...this.#options, handshakeTimeout: connectTimeoutMs };
+    const stream = new Stream(this.url, options, callTimeoutMs, this.oneURL ? moveWhenFullMs : Infinity);
+    this.#streams.push(stream);
+    this.#dialledAt = performance.now();
+    return stream;
   }
 
   /** Whatever has broken one connection has probably broken the idle ones too. */

@@ -8,6 +8,7 @@ import { WebSocketServer } from "ws";
 
 import { Cancellation } from "../dist/cancellation.js";
 import { BrokenConnectionError, NoStreamError, Stream } from "../dist/stream.js";
+import { Transport } from "../dist/transport.js";
 import { listen } from "./chromium.js";
 
 const staying = new Cancellation();
@@ -101,4 +102,18 @@ test("a 5xx to the upgrade means plain requests, unless it is a coordinator's ow
     const stream = new Stream(`http://${await listen(server)}`, {}, 30_000);
     await assert.rejects(Promise.all(stream.send("ask", ["{}"], staying)), (error) => error instanceof NoStreamError === plain);
   }
+});
+
+test("with one URL, a handshake that hangs holds up no later call", { timeout: 20_000 }, async (t) => {
+  let connections = 0;
+  const server = createServer().removeAllListeners("connection").on("connection", (socket) => (++connections === 1 ? socket.unref() : socket.destroy()));
+  const transport = new Transport(`https://${await listen(server)}`, "key", undefined, true);
+  const first = Promise.allSettled(transport.call("ask", ["{}"], staying));
+  await once(server, "connection");
+  const later = performance.now() + 2001;
+  t.mock.method(performance, "now", () => later);
+  await assert.rejects(Promise.all(transport.call("ask", ["{}"], staying)), { code: "ECONNRESET" });
+  assert.equal(connections, 2);
+  transport.abandon(new Error("the test is over"));
+  await first;
 });

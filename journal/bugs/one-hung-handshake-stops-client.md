@@ -1,0 +1,13 @@
+# One hung handshake stopped a client with one URL for 30 to 60 s
+
+**Found by** the tester of the clients (a model), on a cluster.
+
+**How it showed.** A TCP load balancer passed a new stream to a frozen coordinator. Go had no answer for 33 s and Node for 63 s, while new connections were served after 6 s.
+
+**Cause.** Every call joined the one stream that was still connecting. Only TCP's own handshake was tried again.
+
+**Fix.** With one URL, Go makes short tries beside the whole handshake every 2 s. Node gives new calls another stream after 2 s, and keeps whichever opens.
+
+**Cost.** A frozen coordinator gets a handshake every 2 s from each such client.
+
+**Test.** `TestAHungHandshakeHoldsUpNoStream` and `stream.test.ts`.
