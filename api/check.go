@@ -1,7 +1,10 @@
 // Package api holds the JSON types of regioncheck's HTTP API, version 1.
 package api
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Limits on a request. Anything larger is refused before any work is done.
 const (
@@ -114,6 +117,8 @@ type Challenge struct {
 	SubjectKey string    `json:"subject_key"`
 	ExpiresAt  time.Time `json:"expires_at"`
 	Verifiers  []Target  `json:"verifiers"`
+	// ExpectAddress is the ask's, as prefixes. A prover must not use a connection that it has kept from another address.
+	ExpectAddress []netip.Prefix `json:"expect_address,omitempty"`
 	// Region is the one that was chosen, if the ask listed several.
 	Region string `json:"region,omitzero"`
 	// Data is the ask's commitment, if it had one.

@@ -2246,6 +2246,10 @@ components:
         subject_key: {$ref: '#/components/schemas/SubjectKey'}
         expires_at: {type: string, format: date-time}
         verifiers: {type: array, items: {$ref: '#/components/schemas/Target'}, minItems: 1, maxItems: 8}
+        expect_address:
+          description: The ask's, as prefixes. A prover must not use a connection that it has kept from another address.
+          type: array
+          items: {type: string}
         data:
           description: The ask's commitment, if it had one.
           $ref: '#/components/schemas/Commitment'

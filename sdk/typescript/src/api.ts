@@ -185,6 +185,8 @@ export interface Challenge {
   subject_key: string;
   expires_at: string;
   verifiers: Target[];
+  /** The ask's, as prefixes. A prover must not use a connection that it has kept from another address. */
+  expect_address?: string[];
   /** The one that was chosen, if the ask listed several. */
   region?: string;
   /** The ask's commitment, if it had one. */

@@ -6,6 +6,7 @@ import { setImmediate as turn } from "node:timers/promises";
 
 import type { Target } from "@regioncheck/sdk";
 
+import { expects } from "../dist/browser/assignment.js";
 import { measure } from "../dist/browser/measure.js";
 import { Sockets } from "../dist/browser/sockets.js";
 
@@ -82,9 +83,9 @@ function targetsOf(named: Record<string, Partial<Target>>) {
   return Object.entries(named).map(([id, more]) => ({ id, udp: "", websocket: `wss://${id}`, pass: btoa("p".repeat(25)), expect_us: 1000, bound_us: 5000, ...more }));
 }
 
-function run(named: Record<string, Partial<Target>>, sockets = new Sockets(), left?: AbortSignal): Promise<string[]> {
+function run(named: Record<string, Partial<Target>>, sockets = new Sockets(), left?: AbortSignal, expect_address?: string[]): Promise<string[]> {
   const key = { publicKey: new Uint8Array(32), isNew: false, signer: () => ({ sign: () => new Uint8Array(64) }) };
-  return measure({ challenge, subject_key: "", verifiers: targetsOf(named) }, key, sockets, left);
+  return measure({ challenge, subject_key: "", verifiers: targetsOf(named), expect_address }, key, sockets, left);
 }
 
 const answersOf = () => Object.fromEntries(opened.map(({ name, answers }) => [name, answers]));
@@ -169,6 +170,22 @@ test("no connection is kept once verifiers see different addresses", async (t) =
   for (const moved of opened.slice(0, 1)) moved.address = 2;
   await run(four, sockets);
   assert.deepEqual(sockets.connected(), []);
+});
+
+test("a kept connection is not used once another address is expected", async (t) => {
+  const sockets = await returning(t);
+  const kept = [...opened];
+  await run(four, sockets, undefined, ["10.0.0.0/24"]);
+  assert.deepEqual(opened, kept);
+  await run(four, sockets, undefined, ["10.0.0.2/32"]);
+  assert.deepEqual([kept.map(({ readyState }) => readyState), opened.length], [[3, 3, 3, 3], 8]);
+});
+
+test("an expected address may be of either IP version", () => {
+  const assignment = { challenge, subject_key: "", verifiers: [], expect_address: ["192.0.2.0/25", "2001:db8::100/120"] };
+  const [inDb8, mapped] = ["32.1.13.184" + ".0".repeat(10), "0.".repeat(10) + "255.255"];
+  const seen = ["192.0.2.127", `${inDb8}.1.9`, `${mapped}.192.0.2.1`, "192.0.2.128", `${inDb8}.2.9`, "32.1.13.184"];
+  assert.deepEqual(seen.map((address) => expects(assignment, address)), [true, true, true, false, false, false]);
 });
 
 test("a silent verifier is not awaited longer for a large region", { timeout: 20_000 }, async () => {

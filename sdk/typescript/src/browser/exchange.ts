@@ -78,7 +78,7 @@ export class Exchange {
     this.state = "ended";
     for (const socket of [this.#socket, this.#rival]) if (socket) socket.onopen = socket.onmessage = socket.onclose = null;
     this.#rival?.close();
-    if (this.#keptSeconds > 0) this.check.sockets.keep(this.target.id, this.target.websocket, this.#socket, this.#keptSeconds);
+    if (this.#keptSeconds > 0) this.check.sockets.keep(this.target.id, this.target.websocket, this.#socket, this.#keptSeconds, this.report?.address);
     else this.#socket.close();
     this.check.changed();
   }

@@ -1,4 +1,4 @@
-import type { Assignment } from "./assignment.js";
+import { type Assignment, expects } from "./assignment.js";
 import { type Check, Exchange } from "./exchange.js";
 import { inSlices, stayAwake } from "./idle.js";
 import type { SubjectKey } from "./key.js";
@@ -44,6 +44,8 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
   left?.addEventListener("abort", () => wake());
 
   try {
+    // Open connections may go on working after new ones have begun to leave by another address.
+    sockets.closeUnless((address) => expects(assignment, address));
     call(targets.filter(({ spare }) => !spare));
     deciding.push(...exchanges.filter(({ target }) => target.needed_us));
     if (signer.drawAhead) await inSlices(signer.drawAhead.bind(signer));

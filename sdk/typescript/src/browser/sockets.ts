@@ -13,6 +13,8 @@ interface Idle {
   socket: WebSocket;
   /** It has carried an exchange. Others were prepared. */
   kept: boolean;
+  /** The prover's address, as the verifier last reported it. */
+  address?: string;
   expiry: ReturnType<typeof setTimeout>;
 }
 
@@ -45,8 +47,8 @@ export class Sockets {
   }
 
   /** Holds a connection that its verifier keeps for so long. */
-  keep(id: string, websocket: string, socket: WebSocket, seconds: number): void {
-    this.#hold(id, websocket, socket, true, keptShare * seconds * 1000);
+  keep(id: string, websocket: string, socket: WebSocket, seconds: number, address?: string): void {
+    this.#hold(id, websocket, socket, true, keptShare * seconds * 1000, address);
     for (const name of [...this.#idle].flatMap(([name, { kept }]) => (kept ? [name] : [])).slice(0, -mostKept)) this.#remove(name)?.close();
   }
 
@@ -65,14 +67,19 @@ export class Sockets {
     for (const [name, { kept }] of this.#idle) if (!kept) this.#remove(name)?.close();
   }
 
+  /** Closes the connections that are known to come from an address which is no longer wanted. */
+  closeUnless(wanted: (address: string) => boolean): void {
+    for (const [name, { address }] of this.#idle) if (address && !wanted(address)) this.#remove(name)?.close();
+  }
+
   closeAll(): void {
     for (const name of this.#idle.keys()) this.#remove(name)?.close();
   }
 
-  #hold(id: string, websocket: string, socket: WebSocket, kept: boolean, ms: number): void {
+  #hold(id: string, websocket: string, socket: WebSocket, kept: boolean, ms: number, address?: string): void {
     const name = `${id} ${websocket}`;
     this.#remove(name)?.close();
-    this.#idle.set(name, { id, socket, kept, expiry: setTimeout(() => this.#remove(name)?.close(), ms) });
+    this.#idle.set(name, { id, socket, kept, address, expiry: setTimeout(() => this.#remove(name)?.close(), ms) });
   }
 
   #remove(name: string): WebSocket | undefined {
