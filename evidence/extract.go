@@ -250,6 +250,8 @@ type extract struct {
 	// count and digest are of the verdicts so far, as in a manifest.
 	count  uint64
 	digest string
+	// skipped is how many numbers the log had jumped over before the last of them.
+	skipped uint64
 }
 
 func (v *verification) beginExtract(first *start) error {
@@ -271,6 +273,15 @@ func (v *verification) followExtract(next link) error {
 	v.extract.count++
 	v.extract.digest = chain.Digest(v.extract.digest, next.chain)
 	return nil
+}
+
+// noteJump takes the extract's next verdict, or its head, with its position in the log. If more numbers are missing
+// before that than before the last verdict, they jump between the two.
+func (v *verification) noteJump(seq, position uint64) {
+	if seq >= chain.FirstRestoredSeq && seq-position > v.extract.skipped {
+		v.summary.RestoredAfter = append(v.summary.RestoredAfter, v.at.seq)
+	}
+	v.extract.skipped = seq - position
 }
 
 // check proves a verdict to be in the log. x is nil in an export of the whole log, whose chain does that.

@@ -88,6 +88,7 @@ func (v *verification) checkManifest() error {
 	case m.Digest != x.digest:
 		return errors.New("the verdicts are not those that the manifest was signed for")
 	}
+	v.noteJump(m.UpTo, m.Size)
 	v.summary.Complete = &Completeness{UpTo: m.UpTo, At: time.UnixMilli(head.ReadMs).UTC(), Expired: m.Expired, Erased: m.Erased}
 	return nil
 }

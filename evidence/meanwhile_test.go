@@ -74,6 +74,19 @@ func TestAnExtractAcrossARestoreFails(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAnExtractSaysWhereTheNumbersJump(t *testing.T) {
+	s := newService(t)
+	s.bet("alice", "bob", "alice", "bob")
+	s.leastSeq = chain.FirstRestoredSeq
+	s.bet("bob", "alice", "bob", "alice")
+	last := s.head().Seq
+	s.leastSeq *= 2
+	s.bet("bob")
+	summary, err := s.verify(s.extract(ofAlice), evidence.VerifyOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{3, last}, summary.RestoredAfter)
+}
+
 func TestATableAcrossARestoreFails(t *testing.T) {
 	s := newService(t)
 	s.bet(slices.Repeat([]string{"alice"}, 10)...)

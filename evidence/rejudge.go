@@ -75,6 +75,7 @@ type batch struct {
 type judged struct {
 	link
 	line     int
+	position uint64 // in the log, from 1, if it is an extract's
 	region   string
 	outcome  api.Outcome
 	redacted bool
@@ -108,6 +109,9 @@ func (b *batch) judge() ([]judged, error) {
 		}
 		if results[i].flaw == nil {
 			results[i].flaw = b.extract.check(l.Verdict, results[i].link)
+		}
+		if results[i].flaw == nil && b.extract != nil {
+			results[i].position = l.Verdict.Proof.Index + 1
 		}
 		if results[i].flaw == nil && !results[i].redacted {
 			cases, results[i].data = append(cases, retrial), saved[i].Challenge.Data != nil

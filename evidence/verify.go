@@ -259,6 +259,9 @@ func (v *verification) follow(next link) error {
 
 func (v *verification) take(verdicts []judged) error {
 	for _, verdict := range verdicts {
+		if verdict.position != 0 {
+			v.noteJump(verdict.seq, verdict.position)
+		}
 		if err := v.follow(verdict.link); err != nil {
 			return &FlawError{verdict.line, err}
 		}

@@ -132,8 +132,12 @@ func writeSummary(w io.Writer, summary *evidence.Summary) {
 	if summary.Expired {
 		fmt.Fprintf(w, "The service signed that the verdicts up to %d had passed the tenant's retention period.\n", summary.After)
 	}
+	after := "after"
+	if summary.Extract != nil {
+		after = "somewhere after"
+	}
 	for _, seq := range summary.RestoredAfter {
-		fmt.Fprintf(w, "The numbers jump after verdict %d, where the ledger was restored, forced or restarted. Only --kept shows whether any were lost.\n", seq)
+		fmt.Fprintf(w, "The numbers jump %s verdict %d, where the ledger was restored, forced or restarted. Only --kept shows whether any were lost.\n", after, seq)
 	}
 	switch {
 	case summary.Complete != nil:
