@@ -2124,6 +2124,7 @@ components:
       type: object
       required: [challenge, token, subject_key, expires_at, verifiers, sealed_token, interval_seconds]
       properties:
+        expect_address: {type: array, items: {type: string}, description: Never set for an agent.}
         region: {type: string, description: 'The one that was chosen, if the ask listed several.'}
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         token: {type: string, description: Always empty.}

@@ -292,7 +292,10 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 	}
 	presented := &api.Challenge{
 		ID: issued.ID.String(), Token: issued.Seal(c.Keys.Seal()), SubjectKey: issued.Key().String(),
-		ExpiresAt: time.UnixMilli(issued.ExpiresMs()).UTC(), Verifiers: targets, ExpectAddress: issued.Expect,
+		ExpiresAt: time.UnixMilli(issued.ExpiresMs()).UTC(), Verifiers: targets,
+	}
+	if !isServer(issued.Context) { // Anyone who has seen an agent's ask can repeat it.
+		presented.ExpectAddress = issued.Expect
 	}
 	if issued.Data != nil {
 		presented.Data = issued.Data.String()
