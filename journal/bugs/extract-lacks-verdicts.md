@@ -11,3 +11,4 @@
 **Test.** `TestAnExtractCannotBePassedOffAsAnEarlierReleases`, with a planted bug.
 
 **Open.** An extract with no `--to` still passes if its maker ended it early. Offline it cannot be told from an honest one that was made at that time, which `verify` prints. A fix needs the auditor to say up to when it must reach.
+`TestKnownAnExtractThatItsMakerEndedEarlyPasses` shows it.
