@@ -25,6 +25,11 @@ Those faults went into the seeded simulation first, where all failed on the old 
 | Have every new process be vouched for by a running one | Sound without verifiers. But beside a dead replica, a reboot of the only coordinator would stop all checks. Not built |
 | Drop silent coordinators, and have a new history reach most verifiers first | A recovery must be able to serve before its verifiers are back. Not built |
 
+## What was searched
+
+With a replica that runs twice, the model is safe in 31 million states of three replicas and three entries, and in 200,000 walks on three replicas and 50,000 on five. With a force that a coordinator has served, it is safe in 200,000 walks.
+Three of its first counter-examples were its own gaps: it did not know that check-ins and promises carry the fence.
+
 ## Cost
 
 Beside an absent replica, a restart of another now waits for that replica or a force in these cases, where 0.6.0 went on:

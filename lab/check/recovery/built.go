@@ -7,6 +7,7 @@ package main
 func (m *model) give(s *state, r, c int) {
 	round, co := &s.replicas[r].round, s.coordinators[c]
 	m.raiseBarrier(s, c)
+	m.showFence(s, c, r)
 	s.coordinators[c].fenced = co.fenced || m.with(fence) && s.knowing().has(r)
 	round.promised |= only(c)
 	round.mark = s.later(round.mark, co.mark)
@@ -40,6 +41,7 @@ func (m *model) closeOnPromises(s *state, r int, next visit) {
 	for c := range m.coordinators {
 		if round.promised.has(c) {
 			t.coordinators[c].ticket = max(s.coordinators[c].ticket, ticket)
+			m.showFence(&t, c, r)
 		}
 	}
 	t.settle(r, ticket, round.best)
@@ -74,7 +76,8 @@ func (m *model) proposeRosters(s *state, r int, next visit) {
 			write(last.roster, last.joining&^only(c), 0)
 		}
 		for d, peer := range s.coordinators[:m.coordinators] {
-			if m.presentCoordinators().has(d) && last.listed().has(d) && !s.behind(peer.mark, joined) {
+			checkedIn := m.presentCoordinators().has(d) && (!peer.fenced || s.knowing().has(r))
+			if checkedIn && last.listed().has(d) && !s.behind(peer.mark, joined) {
 				write(last.roster, last.joining&^only(c), peer.ticket)
 			}
 		}

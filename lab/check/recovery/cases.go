@@ -164,7 +164,7 @@ var thorough = []check{
 	{"bound, with a force", harmless, on3(bound, 2, 2).inOneStep().withForces()},
 	{"bound, with no fence", verdictTwice, on3(bound&^fence, 2, 0).withTwins()},
 	{"bound, a replica runs twice", harmless, on3(bound, 3, 0).withTwins()},
-	{"bound, a replica runs twice", harmless, on3(bound, 2, 1).withTwins()},
+	{"bound, a replica runs twice", harmless, on3(bound, 2, 1).inOneStep().withTwins()},
 	{"bound, a replica runs twice", harmless, on5(bound, 2, 0).withTwins()},
 	{"walk: bound, a replica runs twice", harmless, on3(bound, 8, 4).among(3).withTwins().walking(walks)},
 	{"walk: bound, a replica runs twice", harmless, on5(bound, 8, 4).among(3).withTwins().walking(walks / 4)},

@@ -54,6 +54,13 @@ func (m *model) tell(s *state, p int) {
 	}
 }
 
+// showFence is part of every promise.
+func (m *model) showFence(s *state, c, r int) {
+	if s.coordinators[c].fenced {
+		m.tell(s, r)
+	}
+}
+
 // hearOfCopy stands for a greeting, or for a coordinator's check-in with its fence.
 func (m *model) hearOfCopy(s *state, p int, next visit) {
 	if s.copied != 0 && !s.knowing().has(p) {
