@@ -74,7 +74,7 @@ it needs --accept-loss, and otherwise exits with 3.`,
 					fmt.Fprintln(w, "No replica's list was given. Before you let clients in, repeat every erasure, revocation and hold since that time.")
 				}
 				if r.KeepAuthority {
-					fmt.Fprintf(w, "Move each of %s to its machine. The verifiers, agents and clients that you have need nothing new.\n", made.Credentials("*"))
+					fmt.Fprintf(w, "Move each of %s to its machine. Your verifiers, agents and clients keep their credentials. Upgrade any verifier that runs an earlier release.\n", made.Credentials("*"))
 					fmt.Fprintf(w, "%s has one more admin key.\n", made.AdminKeyFile)
 					return
 				}

@@ -168,7 +168,12 @@ func (e *engine) takeFromArchivedList(ctx context.Context, founding uint64, hist
 
 // renumber makes an abandoned history's erasure cover the verdicts that this ledger had saved by its time.
 func (e *engine) renumber(ctx context.Context, r entry.Removal) (entry.Removal, error) {
-	before, err := e.store.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, ToMs: cmp.Or(r.KeptFromMs, r.AtMs), Limit: 1})
+	last := entry.Query{Tenant: r.Tenant, ToMs: cmp.Or(r.KeptFromMs, r.AtMs), Limit: 1}
+	before, err := e.store.ReadsUntil(ctx).Latest(last)
+	for err == nil && len(before.Saved) == 0 && before.More {
+		last.After = before.Next
+		before, err = e.store.ReadsUntil(ctx).Latest(last)
+	}
 	own := entry.Removal{ID: r.ID, Tenant: r.Tenant, Subject: r.Subject, KeptFromMs: r.KeptFromMs, AtMs: r.AtMs, By: r.By, MadeIn: e.store.Applied().History}
 	if len(before.Saved) > 0 {
 		own.UpTo = before.Saved[0].Seq
