@@ -26,9 +26,9 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	defer cancel()
 	tenant, admin := lab.As(lab.APIKeys[sandbox.Tenant]), lab.Admin()
 	check := func() string {
-		verdict := lab.Check(labtest.Denver).Verdict
-		require.NotNil(t, verdict)
-		return verdict.Challenge
+		result := lab.Check(labtest.Denver)
+		require.NotNil(t, result.Verdict, "the answers: %+v", result.Check.Answers)
+		return result.Verdict.Challenge
 	}
 	read := func(challenge string) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {

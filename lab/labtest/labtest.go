@@ -20,6 +20,7 @@ import (
 
 	"regioncheck/client"
 	"regioncheck/client/operator"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster/sandbox"
@@ -31,6 +32,8 @@ const (
 	// costs 10 km and not 100.
 	Slow      = 10
 	startWait = 2 * time.Minute
+	// mostStalls is how often one check is asked for again.
+	mostStalls = 3
 )
 
 // Denver is deep inside the region US-CO, and Cheyenne 15 km outside it.
@@ -90,7 +93,23 @@ func (l *Lab) As(apiKey string) *client.Client {
 func (l *Lab) Admin() *operator.Client { return operator.For(l.As(l.AdminKey)) }
 
 // Check plays one honest, hinted check of US-CO for sandbox.Tenant. l.Provers.One plays any other.
+//
+// A coordinator that its machine has stalled must refuse asks until it has heard the verifiers again. Only that refusal is repeated.
 func (l *Lab) Check(at geo.Point) load.Result {
+	l.tb.Helper()
+	result := l.checkOnce(at)
+	for range mostStalls {
+		answers := result.Check.Answers
+		if result.Check.Challenge != "" || len(answers) != 1 || answers[0].Detail != roster.ErrGracePeriod.Error() {
+			break
+		}
+		time.Sleep(time.Duration(answers[0].RetryAfterMs) * time.Millisecond)
+		result = l.checkOnce(at)
+	}
+	return result
+}
+
+func (l *Lab) checkOnce(at geo.Point) load.Result {
 	l.tb.Helper()
 	result, err := l.Provers.One(l.tb.Context(), load.Prover{
 		Tenant: sandbox.Tenant, Region: "US-CO", Subject: rand.Text(), Kind: history.Honest, Position: at, Hint: true,
