@@ -1,0 +1,18 @@
+# What the fixes of 0.7.0 cost a check
+
+    bin/regionlab run gameday --scale 0.3 --seconds 27 --out out/run
+
+Three runs each, in turn, on 32 AMD EPYC cores of their own. No cheater passed.
+
+| | 217042ec | c16e9845 |
+|---|---|---|
+| The cores' wait for their host, s | 35.7, 3.1, 3.1 | 7.9, 0.5, 6.1 |
+| Coordinators' CPU a check, µs | 1,013, 1,059, 1,033 | 1,055, 1,056, 1,063 |
+| Replicas' | 312, 429, 427 | 413, 443, 424 |
+| The wait at p50, ms | 212, 40, 40 | 43, 35, 44 |
+| At p99 | 700, 85, 83 | 103, 72, 94 |
+| Missed in a million | 2,286, 0, 0 | 0, 0, 0 |
+| Provable that were confirmed | 84.2, 98.7, 98.7% | 98.6, 98.9, 98.5% |
+
+The coordinators' median is 2% higher, which is inside the first column's range. The waits follow the host's, and do not rank the two.
+The costs in availability are in the changelog, and in [the binding proof](binding-proof.md).
