@@ -61,16 +61,23 @@ func (c *Client) leaderless() (links []*rpc.Link) {
 	return links
 }
 
-// ledAmong reports whether any of the named replicas leads, or hears a leader.
-func (c *Client) ledAmong(names []string) bool {
+// ledAmong reports whether any of the absent replicas leads, or follows a leader that is not among the rest.
+func (c *Client) ledAmong(absent []string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var follows, restLead bool
 	for _, s := range c.servers {
-		if b := s.announcement; b != nil && (b.Leader || b.HearsLeader) && time.Since(s.heardAt) < absenceLimit && slices.Contains(names, s.name) {
+		switch b := s.announcement; {
+		case b == nil || time.Since(s.heardAt) >= absenceLimit:
+		case !slices.Contains(absent, s.name):
+			restLead = restLead || b.Leader
+		case b.Leader:
 			return true
+		case b.HearsLeader:
+			follows = true
 		}
 	}
-	return false
+	return follows && !restLead
 }
 
 func (c *Client) answerPleas(ctx context.Context, k *keptMarks, link *rpc.Link) error {

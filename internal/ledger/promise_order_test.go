@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -16,4 +18,15 @@ func TestAPromiseIsNotHiddenByALongerLogThatAProofGaveUp(t *testing.T) {
 	c.memory.require(entry.Mark{Position: entry.Position{Term: 5, Index: 100}})
 	promise := c.promise(&barrier{passed: 1}, entry.Plea{Nonce: 1})
 	require.Equal(t, returned, promise.Mark)
+}
+
+// A follower whose disk hangs answers its leader's heartbeats, but not a replica that starts.
+func TestAnAbsentFollowerOfALeaderThatHasAnsweredPreventsNoPromise(t *testing.T) {
+	t.Parallel()
+	lately := time.Now().Add(time.Hour)
+	c := &Client{servers: map[string]*server{"b": {name: "b", heardAt: lately, announcement: &rpc.Announcement{Term: 3, HearsLeader: true}}}}
+	require.ErrorIs(t, c.mayPromise(t.Context(), []string{"b"}), errLedElsewhere)
+	c.servers["c"] = &server{name: "c", heardAt: lately, announcement: &rpc.Announcement{Term: 3, Leader: true}}
+	require.NoError(t, c.mayPromise(t.Context(), []string{"b"}))
+	require.ErrorIs(t, c.mayPromise(t.Context(), []string{"b", "c"}), errLedElsewhere)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Coordinators gave the copy a proof, and went on with the old leader.
 
-**Fix.** A coordinator promises nothing while a replica that is said to be absent tells it of a leader. If it does promise, [the fence](copied-replica-two-verdicts.md) ends that leader's majority.
+**Fix.** A coordinator promises nothing while a replica that is said to be absent leads, or follows a leader that is not among the rest. A first fix lacked that last condition, so a follower whose disk hung blocked every proof. If it does promise, [the fence](copied-replica-two-verdicts.md) ends that leader's majority.
 
 **Cost.** A proof can wait up to a second longer for a leader that has just frozen.
 
