@@ -11,3 +11,5 @@
 **Cost.** Each join takes room of the tenant's, and has a new hash, which a gate that lists `zonesHashes` must be given. The limit of 2,000 is for both. A coordinator of 0.6.0 goes on as before.
 
 **Test.** `TestATenantsZonesNeverHideTheSharedOnes`.
+
+**A bug of the fix,** found by a tester (a model). The operator's upload could take a tenant over 2,000, and stop its asks with no word. That upload is now refused, and names the tenant (`TestSharedZonesThatWouldStopATenantsChecksAreRefused`). Zones from before the upgrade, or two uploads at the same moment, can still be over the limit. The tenant's asks then say so, but `status` does not.

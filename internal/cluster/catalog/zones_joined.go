@@ -48,6 +48,18 @@ func checkJoinable(own, shared ZoneLayer) error {
 	return nil
 }
 
+// checkShared refuses shared zones that some tenant's own could not be joined with, since its asks would be refused.
+func checkShared(s *Snapshot, id, hash string, count int) error {
+	for other, own := range zoneLayers.All(s, "") {
+		tenant, name, _ := strings.Cut(other, "/")
+		if tenant != "" && id == RegionID("", name) && own.Hash != hash && own.Count+count > api.MaxZones {
+			return api.Refuse(api.CodeConflict, "the tenant %s has %d exclusion zones of its own, which with these %d are over the limit of %d: "+
+				"upload fewer, or first replace or remove the tenant's", tenant, own.Count, count, api.MaxZones)
+		}
+	}
+	return nil
+}
+
 func (l *ZoneLayer) joinedAs(hash string, shared ZoneLayer) ZoneLayer {
 	joined := *l
 	if hash != l.Hash {

@@ -58,3 +58,17 @@ func TestAReaderOfWhatIsWrittenMissesNothingAcrossARecovery(t *testing.T) {
 	deliver()
 	assert.Equal(t, []int{1, 0}, []int{read(2), read(2)}, "its list came late")
 }
+
+func TestSharedZonesThatWouldStopATenantsChecksAreRefused(t *testing.T) {
+	b := newBorders(t, version.Newest)
+	b.putZones([]byte("own"))
+	share := func(id string, count int) error {
+		return b.Update(t.Context(), func(tx *Tx) error {
+			_, _, err := PutZones(tx, id, []byte("shared"), count)
+			return err
+		})
+	}
+	require.ErrorContains(t, share("/r", api.MaxZones), "the tenant a has 1")
+	require.NoError(t, share("/r", api.MaxZones-1))
+	require.NoError(t, share("/other", api.MaxZones))
+}
