@@ -6,3 +6,5 @@
 The ask then gets retry-later until the verifiers have been heard again, as it must, and the test took that for a failure.
 
 **Fix.** The tests' `Check` asks again after that one refusal, up to three times. Any other refusal still fails, and this test now prints it.
+
+With pauses of 0.5, 1 and 2 s it then passed. After one of 4 s the refusal outlasted the three repeats, so the test still fails there.
