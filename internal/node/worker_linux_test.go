@@ -15,6 +15,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
+	"regioncheck/lab/load"
 	"regioncheck/lab/run/scenario"
 )
 
@@ -25,11 +26,11 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	tenant, admin := lab.As(lab.APIKeys[sandbox.Tenant]), lab.Admin()
-	check := func() string {
-		result := lab.Check(labtest.Denver)
+	challengeOf := func(result load.Result) string {
 		require.NotNil(t, result.Verdict, "the answers: %+v", result.Check.Answers)
 		return result.Verdict.Challenge
 	}
+	check := func() string { return challengeOf(lab.Check(labtest.Denver)) }
 	read := func(challenge string) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			_, err := tenant.Verdict(ctx, challenge)
@@ -65,7 +66,7 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	// Reads keep a share of a core that normal work fills.
 	var core unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(parent, &core))
-	saved := check()
+	saved := challengeOf(lab.CheckForSetUp(labtest.Denver))
 	busy, rest := context.WithCancel(ctx)
 	defer rest()
 	go func() {

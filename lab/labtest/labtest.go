@@ -92,24 +92,25 @@ func (l *Lab) As(apiKey string) *client.Client {
 // Admin returns a client that uses the admin key.
 func (l *Lab) Admin() *operator.Client { return operator.For(l.As(l.AdminKey)) }
 
-// Check plays one honest, hinted check of US-CO for sandbox.Tenant. l.Provers.One plays any other.
+// CheckForSetUp is Check for a test that only needs a verdict to go on with.
 //
 // A coordinator that its machine has stalled must refuse asks until it has heard the verifiers again. Only that refusal is repeated.
-func (l *Lab) Check(at geo.Point) load.Result {
+func (l *Lab) CheckForSetUp(at geo.Point) load.Result {
 	l.tb.Helper()
-	result := l.checkOnce(at)
+	result := l.Check(at)
 	for range mostStalls {
 		answers := result.Check.Answers
 		if result.Check.Challenge != "" || len(answers) != 1 || answers[0].Detail != roster.ErrGracePeriod.Error() {
 			break
 		}
 		time.Sleep(time.Duration(answers[0].RetryAfterMs) * time.Millisecond)
-		result = l.checkOnce(at)
+		result = l.Check(at)
 	}
 	return result
 }
 
-func (l *Lab) checkOnce(at geo.Point) load.Result {
+// Check plays one honest, hinted check of US-CO for sandbox.Tenant. l.Provers.One plays any other.
+func (l *Lab) Check(at geo.Point) load.Result {
 	l.tb.Helper()
 	result, err := l.Provers.One(l.tb.Context(), load.Prover{
 		Tenant: sandbox.Tenant, Region: "US-CO", Subject: rand.Text(), Kind: history.Honest, Position: at, Hint: true,
