@@ -54,3 +54,7 @@ A ledger that `recover` makes can have new coordinators, which the old ledger's 
 
 - That the simulation had found a loss beside changes of members. Two of three disks had been lost, since its bound did not count a spare's.
 - That a replica which a proof has shut out needs only an operator. If others restart meanwhile, they waited for it for ever. The simulation found that.
+
+## The model's search was narrowed
+
+Its one exhaustive case of a twin with a restart now takes a recovery in one step, and so tries fewer orders. A second reader (a model) ran the earlier form, which passed 16 GB with no counter-example and did not end.

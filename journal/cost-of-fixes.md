@@ -15,4 +15,14 @@ Three runs each, in turn, on 32 AMD EPYC cores of their own. No cheater passed.
 | Provable that were confirmed | 84.2, 98.7, 98.7% | 98.6, 98.9, 98.5% |
 
 The coordinators' median is 2% higher, which is inside the first column's range. The waits follow the host's, and do not rank the two.
+
+Three more pairs, with bd9b0fa2, met a busier host:
+
+| | 217042ec | bd9b0fa2 |
+|---|---|---|
+| The cores' wait for their host, s | 16.0, 8.8, 27.8 | 139.4, 24.7, 7.8 |
+| Coordinators' CPU a check, µs | 1,066, 1,067, 1,003 | 996, 1,051, 1,059 |
+| The wait at p99, ms | 514, 116, 112 | 756, 353, 93 |
+| Missed in a million | 460, 0, 0 | 1,925, 88, 0 |
+
 The costs in availability are in the changelog, and in [the binding proof](binding-proof.md).
