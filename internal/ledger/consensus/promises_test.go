@@ -291,11 +291,15 @@ func TestNoReturnedEntryIsLostWhenMajoritiesGoOnByPromises(t *testing.T) {
 			t.Parallel()
 			var tickets int
 			for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
-				for spares := range 2 {
-					s := newServiceWithSpares(t, seed, replicas, spares, Config{})
-					s.attentive = spares > 0
+				// A proof needs every coordinator, so it is rare unless they are attentive.
+				for _, run := range []struct {
+					spares    int
+					attentive bool
+				}{{0, false}, {0, true}, {1, true}} {
+					s := newServiceWithSpares(t, seed, replicas, run.spares, Config{})
+					s.attentive = run.attentive
 					if err := s.suffer(); err != nil {
-						t.Errorf("seed %d with %d spares: %v", seed, spares, err)
+						t.Errorf("seed %d with %+v: %v", seed, run, err)
 					}
 					tickets += s.tickets
 				}
