@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
 )
 
 const (
@@ -43,6 +44,8 @@ type call struct {
 	held  *semaphore.Weighted
 	// throttled is the lane in whose turn the reply waits for the link. With none it goes at once.
 	throttled lane
+	// page is what the reply holds, if its reader goes on from wherever it ends.
+	page entry.Page
 	// marks has the ledger's, once the request has been carried out.
 	marks []entry.Mark
 }
@@ -71,4 +74,14 @@ func (c *call) dropPage() {
 		c.held.Release(1)
 	}
 	c.held = nil
+}
+
+// fit shortens a page that was made for a much wider link than its turn finds. A few such pages would take all of the
+// reads' share for longer than the readers behind them wait.
+func (c *call) fit(reply []byte, room int) []byte {
+	if len(reply) <= 2*room || len(c.page.Saved) < 2 {
+		return reply
+	}
+	kept := c.page.Saved[:max(1, len(c.page.Saved)*room/len(reply))]
+	return rpc.EncodePage(entry.Page{Saved: kept, Next: kept[len(kept)-1].Seq, More: true})
 }

@@ -168,7 +168,11 @@ func (r *Replica) reply(c *call, conn *rpc.Conn, to identity.Peer, request rpc.F
 	} else {
 		payload, err = r.answer(c, to.Role, request)
 	}
-	if err == nil && c.throttled != (lane{}) && r.throttle.Wait(c.ctx, c.throttled, len(payload)) != nil {
+	fit := func(room int) int {
+		payload = c.fit(payload, room)
+		return len(payload)
+	}
+	if err == nil && c.throttled != (lane{}) && r.throttle.Wait(c.ctx, c.throttled, fit) != nil {
 		return // The caller has left, or the connection is closing.
 	}
 	// A failure to write closes the connection, which ends its loop.

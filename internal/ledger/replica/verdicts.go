@@ -97,13 +97,12 @@ func (e *engine) latest(c *call, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var page entry.Page
 	err = e.repairing(func() (err error) {
 		q.Bytes, c.throttled = e.throttle.Page(), lane{tenant: q.Tenant}
-		page, err = e.readsFor(c, q.Tenant).Latest(q)
+		c.page, err = e.readsFor(c, q.Tenant).Latest(q)
 		return err
 	})
-	return rpc.EncodePage(page), err
+	return rpc.EncodePage(c.page), err
 }
 
 func (e *engine) read(c *call, request []byte) ([]byte, error) {
@@ -111,17 +110,16 @@ func (e *engine) read(c *call, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var page entry.Page
 	err = e.poll(c, lane{tenant: q.Tenant}, q.Wait, func() <-chan struct{} { return e.store.NextVerdict(q.Tenant) }, func() (bool, error) {
 		err := e.repairing(func() (err error) {
 			q.Bytes, c.throttled = e.throttle.Page(), lane{tenant: q.Tenant}
-			page, err = e.readsFor(c, q.Tenant).Read(q)
+			c.page, err = e.readsFor(c, q.Tenant).Read(q)
 			return err
 		})
-		q.After = page.Next
-		return len(page.Saved) > 0 || page.More, err
+		q.After = c.page.Next
+		return len(c.page.Saved) > 0 || c.page.More, err
 	})
-	return rpc.EncodePage(page), err
+	return rpc.EncodePage(c.page), err
 }
 
 // poll makes a linearizable read, and reads again at each piece of news until

@@ -73,7 +73,8 @@ func (t *Throttle) Page() int {
 }
 
 // Wait returns when a reply may be sent, or the context ends. Owners take turns, and there must be few of them.
-func (t *Throttle) Wait(ctx context.Context, owner any, bytes int) error {
+// When the turn comes, size is given what Page says then, and returns the reply's bytes.
+func (t *Throttle) Wait(ctx context.Context, owner any, size func(page int) int) error {
 	known, _ := t.owners.LoadOrStore(owner, semaphore.NewWeighted(1))
 	own, _ := known.(*semaphore.Weighted)
 	if err := own.Acquire(ctx, 1); err != nil {
@@ -82,7 +83,7 @@ func (t *Throttle) Wait(ctx context.Context, owner any, bytes int) error {
 	defer own.Release(1)
 	t.count(1)
 	defer t.count(-1)
-	for bytes > 0 {
+	for bytes := size(t.Page()); bytes > 0; {
 		taken, wait := t.take(bytes)
 		if bytes -= taken; wait > 0 {
 			if err := sleep.For(ctx, wait); err != nil {

@@ -24,7 +24,7 @@ func starved() *throttle.Throttle {
 func timeFor(t *testing.T, link *throttle.Throttle, owner string, bytes int) float64 {
 	t.Helper()
 	began := time.Now()
-	require.NoError(t, link.Wait(t.Context(), owner, bytes))
+	require.NoError(t, link.Wait(t.Context(), owner, func(int) int { return bytes }))
 	return time.Since(began).Seconds()
 }
 
@@ -42,7 +42,7 @@ func TestASmallReadPassesAnExportAndEndsWithItsCaller(t *testing.T) {
 		ctx, leave := context.WithCancel(t.Context())
 		defer leave()
 		for range 50 {
-			go func() { assert.ErrorIs(t, link.Wait(ctx, "north", 2e6), context.Canceled) }()
+			go func() { assert.ErrorIs(t, link.Wait(ctx, "north", func(int) int { return 2e6 }), context.Canceled) }()
 		}
 		synctest.Wait()
 		assert.Less(t, timeFor(t, link, "east", 1000), 0.02)
