@@ -210,12 +210,40 @@ func testReadsEndWhenTheirCallersLeaveAndHoldUpNoOtherTenant(t *testing.T) {
 // A coordinator has up to 64 look-ups under way, and gives each 1.5 s. If they queued for nearly that long, all would be given up.
 func TestACoordinatorsLookUpsInASlowArchiveEndInTime(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		t.Helper()
-		requireLookUpsInTime(t, 25*time.Millisecond)
+		c, old := packInASlowArchive(t, 25*time.Millisecond)
+		require.EqualValues(t, 64*5, floodWithLookUps(t, c, old, 5))
 	})
 }
 
-func requireLookUpsInTime(t *testing.T, eachRequest time.Duration) {
+// In a line that is served in order, each turn would go to a caller who is about to leave.
+func TestAFloodOfSlowLookUpsGetsAsManyAnswersAsThereIsRoomFor(t *testing.T) {
+	t.Parallel()
+	answersEachSecond := func(t *testing.T, c *ledger.Client, old ledger.Saved) float64 {
+		t.Helper()
+		began := time.Now()
+		return float64(floodWithLookUps(t, c, old, 8)) / time.Since(began).Seconds()
+	}
+	simtest.Run(t, "in the archive", func(t *testing.T) {
+		c, old := packInASlowArchive(t, 125*time.Millisecond)
+		require.Greater(t, answersEachSecond(t, c, old), 15.0, "16 places, and half a second for each")
+	})
+	simtest.Run(t, "on a full link", func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		large := proposal(cluster.Client(), "east", "ann")
+		large.Body = make([]byte, 8000)
+		old := save(t, cluster.Client(), large)
+		link := crowdALink(t, cluster, readAPage)
+		link.outlastLargePages()
+		flooded := make(chan float64, 1)
+		go func() { flooded <- answersEachSecond(t, cluster.NewClient(identity.Coordinator), old) }()
+		for len(flooded) == 0 {
+			link.saveBatch()
+		}
+		require.Greater(t, <-flooded, 7.0, "its share of the link carries twelve")
+	})
+}
+
+func packInASlowArchive(t *testing.T, eachRequest time.Duration) (*ledger.Client, ledger.Saved) {
 	t.Helper()
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
@@ -224,11 +252,17 @@ func requireLookUpsInTime(t *testing.T, eachRequest time.Duration) {
 	outgrow(t, cluster)
 	awaitSnapshots(cluster, allArchived)
 	archive.Fault.Store(new(func(ctx context.Context) error { return sleep.For(ctx, eachRequest) }))
+	return c, old
+}
+
+// floodWithLookUps makes them as a busy coordinator does, and returns how many were answered.
+func floodWithLookUps(t *testing.T, c *ledger.Client, old ledger.Saved, rounds int) int64 {
+	t.Helper()
 	var answered atomic.Int64
 	var callers sync.WaitGroup
 	for range 64 {
 		callers.Go(func() {
-			for range 5 {
+			for range rounds {
 				if _, found, _ := c.Find(within(t, 1500*time.Millisecond), old.ID); found {
 					answered.Add(1)
 				}
@@ -236,5 +270,5 @@ func requireLookUpsInTime(t *testing.T, eachRequest time.Duration) {
 		})
 	}
 	callers.Wait()
-	require.EqualValues(t, 64*5, answered.Load())
+	return answered.Load()
 }

@@ -18,8 +18,18 @@ One store on one core beside four busy loops, in turn:
 A replica served four at once, in order. Once one takes about 100 ms, the queue outlasts its callers, and each turn goes to one that is about to leave.
 In fake time, with 25 ms for each request to the archive, 125 of 320 were answered. With 16 at once, all are (`TestACoordinatorsLookUpsInASlowArchiveEndInTime`).
 
-**Still open.** The same collapse begins near 375 ms for a look-up. Refusing one that has queued for long would end it. The drill was not run again, so it is not shown that this was its cause.
+**That only moved it.** The same collapse began near 375 ms for a look-up. The drill was not run again, so it is not shown that this was its cause.
 Starved cores also look like a queue on the link, which throttles replies to reads down to 64 KiB a second.
 
 **Seen again.** The drills `archive` and `mixed` shared eight cores while the rest of the machine was busy, and both ran out of time. Reads got retry-later for four minutes, while checks went on.
 On eight cores of a quieter machine the pair passed three times of three. With ten cores each, both passed, and `mixed` used 5.3 to 5.5. They had been allotted four, and now have seven. That changes no limit or load of theirs, and does not cure the collapse.
+
+**The cure.** A lane now serves its newest caller first once its oldest has waited 400 ms, or 3 s for pages. So a place goes to a caller with time left, and the rest get retry-later. Replies to look-ups in the log had a second line of the same kind,
+at the link's throttle, with no bound. They now wait in a lane too.
+
+| Answers a second to 64 callers, in fake time | Before | After | There is room for |
+|---|---|---|---|
+| 500 ms for a look-up in the archive | 2 to 3 | 25 | 32 |
+| Verdicts of 8 KB on a full link | 5 | 10 | 12 |
+
+**Test.** `TestAFloodOfSlowLookUpsGetsAsManyAnswersAsThereIsRoomFor`. It replaces the known case, which asked that all 64 be answered at 600 ms each. That takes more places, and on starved cores more places make every look-up late. The promise for load that does not fit is retry-later.

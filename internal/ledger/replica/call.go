@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
@@ -15,11 +13,12 @@ import (
 const (
 	// maxPages bounds the large replies that one connection's readers of a lane take at once.
 	maxPages = 4
-	// maxLookups is the same for look-ups in packs, which mostly wait for the archive. A coordinator's 64 must all have
-	// their turn well within its patience, or each turn goes to one that is about to be given up.
+	// maxLookups is the same for look-ups in packs, which mostly wait for the archive.
 	maxLookups = 16
 	// pageWait keeps reads from piling up to maxRequests behind a few that wait for the archive.
 	pageWait = 9 * time.Second
+	// A lane is served in order while its waits are under these. A page's reader gives up after 10 s, and a look-up's after 1.5.
+	pagesInOrder, lookupsInOrder = 3 * time.Second, 400 * time.Millisecond
 )
 
 // A lane keeps one kind of reader from waiting for another. Each tenant has its own, and the rest have no tenant.
@@ -31,7 +30,19 @@ var (
 	scanLane    = lane{kind: "scans"}
 	// A lookup does not say whose it is.
 	lookupLane = lane{kind: "lookups"}
+	// The reply to a look-up that needed no pack waits only for the link.
+	foundLane = lane{kind: "found"}
 )
+
+func (l lane) newPlaces() *places {
+	switch l {
+	case lookupLane:
+		return &places{free: maxLookups, tooLong: lookupsInOrder}
+	case foundLane:
+		return &places{free: maxPages, tooLong: lookupsInOrder}
+	}
+	return &places{free: maxPages, tooLong: pagesInOrder}
+}
 
 // A call is one request's hold on its connection.
 type call struct {
@@ -39,9 +50,9 @@ type call struct {
 	ctx context.Context
 	// from names the node at the other end.
 	from string
-	// lanes has the connection's *semaphore.Weighted for each, with a place for each large reply that is being made or sent.
+	// lanes has the connection's *places for each, with one for each large reply that is being made or sent.
 	lanes *sync.Map
-	held  *semaphore.Weighted
+	held  *places
 	// throttled is the lane in whose turn the reply waits for the link. With none it goes at once.
 	throttled lane
 	// page is what the reply holds, if its reader goes on from wherever it ends.
@@ -54,15 +65,11 @@ var errNoPage = errors.New("the ledger is busy with other reads, which may be wa
 
 // holdPage waits for room for a large reply. It is given back by dropPage, or once the reply is sent.
 func (c *call) holdPage(in lane) error {
-	places := int64(maxPages)
-	if in == lookupLane {
-		places = maxLookups
-	}
-	known, _ := c.lanes.LoadOrStore(in, semaphore.NewWeighted(places))
-	pages, _ := known.(*semaphore.Weighted)
+	known, _ := c.lanes.LoadOrStore(in, in.newPlaces())
+	pages, _ := known.(*places)
 	ctx, cancel := context.WithTimeout(c.ctx, pageWait)
 	defer cancel()
-	if pages.Acquire(ctx, 1) != nil {
+	if !pages.take(ctx) {
 		return errNoPage
 	}
 	c.held = pages
@@ -71,7 +78,7 @@ func (c *call) holdPage(in lane) error {
 
 func (c *call) dropPage() {
 	if c.held != nil {
-		c.held.Release(1)
+		c.held.giveBack()
 	}
 	c.held = nil
 }

@@ -49,6 +49,8 @@ func (e *engine) find(c *call, request []byte) ([]byte, error) {
 		if err = c.holdPage(lookupLane); err == nil {
 			saved, found, err = e.lookUp(e.readsFor(c, "").Find, wire.ChallengeID(request))
 		}
+	} else if err == nil && found && !owed {
+		err = c.holdPage(foundLane)
 	}
 	var page entry.Page
 	if found {

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// places is a semaphore for callers who do not wait for ever. It serves them in order until the first has waited too
+// long, and then serves the last first. In order, each place would go to a caller who leaves before it is answered.
+type places struct {
+	tooLong time.Duration
+
+	mu      sync.Mutex
+	free    int
+	waiting []*waiter
+}
+
+type waiter struct {
+	since  time.Time
+	placed chan struct{}
+}
+
+// take reports whether it got a place before the context ended.
+func (p *places) take(ctx context.Context) bool {
+	w := &waiter{since: time.Now(), placed: make(chan struct{})}
+	p.mu.Lock()
+	p.waiting = append(p.waiting, w)
+	p.giveOut()
+	p.mu.Unlock()
+	select {
+	case <-w.placed:
+		return true
+	case <-ctx.Done():
+		return !p.leave(w)
+	}
+}
+
+// leave reports whether the caller was still waiting.
+func (p *places) leave(w *waiter) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.Index(p.waiting, w)
+	if i >= 0 {
+		p.waiting = slices.Delete(p.waiting, i, i+1)
+	}
+	return i >= 0
+}
+
+func (p *places) giveBack() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free++
+	p.giveOut()
+}
+
+// giveOut needs the lock.
+func (p *places) giveOut() {
+	if p.free == 0 || len(p.waiting) == 0 {
+		return
+	}
+	next := 0
+	if time.Since(p.waiting[0].since) > p.tooLong {
+		next = len(p.waiting) - 1
+	}
+	p.free--
+	close(p.waiting[next].placed)
+	p.waiting = slices.Delete(p.waiting, next, next+1)
+}
