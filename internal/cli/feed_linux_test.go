@@ -100,6 +100,7 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 		return strings.TrimSpace(string(out))
 	}
 	assert.Equal(t, whole, inShell(`(ulimit -f 1; feed >>out); feed >>out`), "a write that fails leaves no torn line")
+	assert.Equal(t, whole, inShell(`{ (ulimit -f 1; feed); feed; } >out`), "nor a hole for a run that shares its output")
 	assert.Equal(t, "{torn\n"+whole, inShell(`printf {torn >out; feed >>out`), "a crash's torn line spoils no other")
 	const killed = `feed -- sh -c 'kill -KILL $PPID; sleep 1; echo first >>out'; feed -- sh -c 'echo second >>out'`
 	assert.Equal(t, "first\nsecond", inShell(killed), "a run waits for the sink of one that was killed")

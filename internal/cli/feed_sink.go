@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -64,7 +65,9 @@ func (s feedSink) passOn(cmd *cobra.Command, lines *bytes.Buffer) error {
 		text = append([]byte{'\n'}, text...)
 	}
 	if _, err := cmd.OutOrStdout().Write(text); err != nil {
-		return errors.Join(err, os.Stdout.Truncate(before.Size())) // A full disk must leave no torn line.
+		// A full disk must leave no torn line. The next run may inherit this offset, and would leave a hole before its first.
+		_, seekErr := os.Stdout.Seek(before.Size(), io.SeekStart)
+		return errors.Join(err, seekErr, os.Stdout.Truncate(before.Size()))
 	}
 	return os.Stdout.Sync()
 }
