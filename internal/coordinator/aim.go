@@ -59,12 +59,14 @@ func (c *Coordinator) retryHint(decided record.Case) *api.Point {
 		return nil
 	}
 	shape, cached := c.Catalog.CachedShape(catalog.ShapeID(terms.RegionHash))
-	fleet, err := c.currentFleet()
-	if !cached || err != nil {
+	if !cached {
 		return nil
 	}
-	plan := fleet.plan(shape).within(c.Catalog.Snapshot().CountriesOf(terms.Tenant))
-	return plan.aim(fleet.measurementsOf(decided.Record), terms.Policy)
+	plan, err := c.planOf(terms.Tenant, shape)
+	if err != nil {
+		return nil
+	}
+	return plan.aim(plan.measurementsOf(decided.Record), terms.Policy)
 }
 
 // measurementsOf returns a record's round trips, but for those that are discarded or whose verifier has left the fleet.

@@ -1,23 +1,19 @@
 package coordinator
 
 import (
-	"sync"
-
+	"regioncheck/internal/base/lazy"
 	"regioncheck/internal/cluster/catalog"
 )
 
-// within returns the plan for a tenant that may be held to some countries. Its fleet lacks every other verifier, so no way
+// within returns the plan for a tenant that is held to some countries. Its fleet lacks every other verifier, so no way
 // of picking can name one: not a spare, a last resort, a second look, a follow-up or a browser's preparation.
-func (p *plan) within(countries catalog.Countries) *plan {
-	if len(countries) == 0 {
-		return p
-	}
+func (p *plan) within(countries catalog.Countries) *lazy.Value[plan] {
 	key := countries.String()
 	made, found := p.narrowed.Load(key)
 	if !found {
-		made, _ = p.narrowed.LoadOrStore(key, sync.OnceValue(func() *plan { return p.only(countries).newPlan(p.region) }))
+		made, _ = p.narrowed.LoadOrStore(key, lazy.New(func() *plan { return p.only(countries).newPlan(p.region) }))
 	}
-	return made.(func() *plan)()
+	return made.(*lazy.Value[plan])
 }
 
 // only returns the fleet without the verifiers of other countries.

@@ -58,7 +58,7 @@ func TestNoWayOfPickingLeavesATenantsCountries(t *testing.T) {
 			return targets(r.FollowUp(r.t.Context(), northline, &ask.Ask, []followup.Disc{{Verifier: denver, RadiusKm: 900}}))
 		},
 		"preparation": func(r *rig, ask *ServerAsk) (names []string) {
-			if prepared, err := r.likelyApart(r.t.Context(), northline, &ask.Ask); err == nil {
+			if prepared, err := r.likelyApart(r.t.Context(), &admitted{Ask: &ask.Ask, tenant: northline, account: northline}); err == nil {
 				for _, likely := range prepared.Verifiers {
 					names = append(names, likely.ID)
 				}

@@ -89,6 +89,34 @@ func TestACostlyListOfRegionsIsTestedInItsTenantsTurns(t *testing.T) {
 	})
 }
 
+func TestPlansAreMadeInTheirTenantsTurns(t *testing.T) {
+	for name, send := range map[string]func(*rig, string, api.Policy) error{
+		"an ask": func(r *rig, region string, policy api.Policy) error {
+			ask := r.askFrom(durango)
+			ask.Subject, ask.Region, ask.Policy = rand.Text(), region, policy
+			return r.send(r.t.Context(), r.takeAsks, northline, ask)
+		},
+		"a preparation": func(r *rig, region string, policy api.Policy) error {
+			return r.send(r.t.Context(), into(r.preparations), northline, api.PreparationRequest{Region: region, Policy: policy})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t)
+				r.putComb("small", 100)
+				require.NoError(t, send(r, "US-CO", api.Policy{}))
+
+				r.turns.Charge(northline, 100*time.Hour)
+				require.NoError(t, send(r, "US-CO", api.Policy{}), "its plan is made")
+				require.Equal(t, api.CodeOverloaded, codeOf(send(r, "US-CO", api.Policy{TwoAnchors: true})))
+				_, err := r.Catalog.Sync(t.Context()) // It has gone stale during that wait.
+				require.NoError(t, err)
+				require.Equal(t, api.CodeOverloaded, codeOf(send(r, "small", api.Policy{})))
+			})
+		})
+	}
+}
+
 func TestAnAskWhoseCallerHasLeftIsDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"regioncheck/internal/base/lazy"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/followup"
@@ -151,17 +152,17 @@ func (f *fleet) suspect(i int) bool { return f.candidates[i].score.Suspect() }
 // planned is what a catalog.Shape holds as its Plan.
 type planned struct {
 	fleet *fleet
-	plan  func() *plan
+	plan  *lazy.Value[plan]
 }
 
 // plan returns the fleet's plan for a shape, which is built once.
-func (f *fleet) plan(shape *catalog.Shape) *plan {
+func (f *fleet) plan(shape *catalog.Shape) *lazy.Value[plan] {
 	for {
 		old := shape.Plan.Load()
 		if known, ok := old.(*planned); ok && known.fleet == f {
-			return known.plan()
+			return known.plan
 		}
-		shape.Plan.CompareAndSwap(old, &planned{f, sync.OnceValue(func() *plan { return f.newPlan(shape.Region) })})
+		shape.Plan.CompareAndSwap(old, &planned{f, lazy.New(func() *plan { return f.newPlan(shape.Region) })})
 	}
 }
 

@@ -57,6 +57,9 @@ func (c *Coordinator) issueApart(ctx context.Context, a *admitted) (_ *api.Chall
 
 // issueOnCore gives an ask that has its shapes a core and a plan, and then calls issue.
 func (c *Coordinator) issueOnCore(ctx context.Context, wait time.Duration, a *admitted, issue issuer) (issued *api.Challenge, err error) {
+	if _, err := c.planForPicks(ctx, a); err != nil {
+		return nil, err
+	}
 	if a.shapes.intricate() {
 		issue = c.promised.limit(issue)
 	}
@@ -100,6 +103,9 @@ func (c *Coordinator) answerAsk(call web.Call) {
 		return
 	}
 	a.shapes, err = c.shapesOf(noWait, call.Tenant, ask)
+	if err == nil {
+		a.plan, err = c.planForPicks(noWait, a)
+	}
 	if errors.Is(err, noWait.Err()) || err == nil && a.shapes.intricate() {
 		go call.AnswerApart(func(ctx context.Context) (any, error) {
 			issued, err := c.issueApart(ctx, a)
@@ -110,7 +116,7 @@ func (c *Coordinator) answerAsk(call web.Call) {
 	}
 	var issued *api.Challenge
 	if err == nil {
-		issued, err = c.withPlan(a, c.issue)
+		issued, err = c.issue(a)
 	}
 	c.countAsk(call.Tenant, ask.Region, err)
 	call.Answer(issued, err)
@@ -241,14 +247,6 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	return issued, nil
 }
 
-func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {
-	border, err := c.borderOf(ctx, tenant, name)
-	if err != nil {
-		return nil, err
-	}
-	return c.planOf(tenant, border)
-}
-
 func (c *Coordinator) regionFor(ctx context.Context, tenant, name string) (*catalog.Region, error) {
 	var entry *catalog.Region
 	var lost error
@@ -264,15 +262,6 @@ func (c *Coordinator) regionFor(ctx context.Context, tenant, name string) (*cata
 		return nil, api.Refuse(api.CodeUnknownRegion, "there is no region %.80q", name)
 	}
 	return entry, nil
-}
-
-// planOf does geometry on the border for every verifier, unless the plan has been made before.
-func (c *Coordinator) planOf(tenant string, border *catalog.Shape) (*plan, error) {
-	fleet, err := c.currentFleet()
-	if err != nil {
-		return nil, err
-	}
-	return fleet.plan(border).within(c.Catalog.Snapshot().CountriesOf(tenant)), nil
 }
 
 // present returns the challenge as the prover gets it: sealed, with a pass for each verifier.

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"regioncheck/api"
-	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
@@ -32,27 +31,39 @@ func (c *Coordinator) answerPreparation(call web.Call) {
 	ask := &api.Ask{Region: request.Region, Hint: request.Hint, Policy: request.Policy, Subject: "-", SubjectKey: "-"}
 	if err := cmp.Or(call.Context.Err(), err, checkAsk(ask), web.NeedFresh(c.Catalog)); err != nil {
 		call.Answer(nil, err)
-	} else if border, err := c.borderOf(noWait, call.Tenant, ask.Region); err == nil && !intricate(border.Region) {
-		call.Answer(c.likely(border, call.Tenant, ask))
-	} else {
-		go call.AnswerApart(func(ctx context.Context) (any, error) { return c.likelyApart(ctx, call.Tenant, ask) })
+		return
 	}
+	a := &admitted{Ask: ask, tenant: call.Tenant, account: call.Tenant}
+	if c.planToPrepare(noWait, a) == nil && !a.shapes.intricate() {
+		call.Answer(c.likely(a.plan, ask))
+		return
+	}
+	go call.AnswerApart(func(ctx context.Context) (any, error) { return c.likelyApart(ctx, a) })
 }
 
-func (c *Coordinator) likelyApart(ctx context.Context, tenant string, ask *api.Ask) (prepared *api.Preparation, err error) {
-	border, err := c.borderOf(ctx, tenant, ask.Region)
-	if err != nil {
+// planToPrepare gives a preparation its border and its plan. Zones play no part in picks.
+func (c *Coordinator) planToPrepare(ctx context.Context, a *admitted) (err error) {
+	a.shapes.border, err = c.borderOf(ctx, a.tenant, a.Region)
+	if err == nil {
+		a.plan, err = c.planForPicks(ctx, a)
+	}
+	return err
+}
+
+func (c *Coordinator) likelyApart(ctx context.Context, a *admitted) (prepared *api.Preparation, err error) {
+	if err := c.planToPrepare(ctx, a); err != nil {
 		return nil, err
 	}
-	refusal := c.onCore(ctx, turnWait, tenant, shapes{border: border}, func() { prepared, err = c.likely(border, tenant, ask) })
+	refusal := c.onCore(ctx, turnWait, a.account, a.shapes, func() {
+		a.plan, err = c.planOf(a.tenant, a.shapes.border) // The tenant's countries may have changed during the wait.
+		if err == nil {
+			prepared, err = c.likely(a.plan, a.Ask)
+		}
+	})
 	return prepared, cmp.Or(refusal, err)
 }
 
-func (c *Coordinator) likely(border *catalog.Shape, tenant string, ask *api.Ask) (*api.Preparation, error) {
-	plan, err := c.planOf(tenant, border)
-	if err != nil {
-		return nil, err
-	}
+func (c *Coordinator) likely(plan *plan, ask *api.Ask) (*api.Preparation, error) {
 	choices, _, err := c.pick(plan, ask)
 	if err != nil {
 		return nil, err

@@ -14,3 +14,5 @@ and those pages took it all for 34 s, which is longer than any reader behind the
 
 **The old test was wrong too.** With the cut at 20 different moments, it also failed for reading more than was saved, before the fix and after it. Saves pause for an election and begin again slowly, so the link is not full then, and reads rightly use it.
 It now counts again if the lead moved, and fails if that happens five times. Its load and both bounds are unchanged.
+
+Under the changed test, 200 runs of each half on real sockets passed, eight at once on two cores, each stopped for about 700 ms every 3 s.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/lazy"
 	"regioncheck/internal/geo"
 )
 
@@ -52,7 +53,7 @@ func (d *draft) chanceOf(choices []Choice, hint *geo.Point, policy api.Policy, l
 	}
 	if !d.begin(hint, policy, load) {
 		var used []*member
-		for _, s := range d.fitting(d.plans[d.needs]()).slots {
+		for _, s := range d.fitting((*lazy.Value[plan]).Get).slots {
 			if i := slices.IndexFunc(s, func(v standIn) bool { return has(v.member) && !slices.Contains(used, v.member) }); i >= 0 {
 				points, used = points+s[i].pay, append(used, s[i].member)
 			}

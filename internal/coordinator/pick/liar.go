@@ -23,16 +23,27 @@ type finding struct {
 
 // canSurviveLiar reports whether the usable verifiers could confirm a prover somewhere with any one of them left out.
 func (d *draft) canSurviveLiar() bool {
-	if d.needs.discs < 2 {
-		return true
-	}
-	last := &d.findings[d.needs.anchors]
-	f := last.Load()
-	if f == nil || slices.ContainsFunc(f.members, func(v *member) bool { return d.usable(v) != f.survives }) {
+	f := d.currentFinding()
+	if f == nil {
 		f = d.seekSurvivor()
-		last.Store(f)
+		d.findings[d.needs.anchors].Store(f)
 	}
 	return f.survives
+}
+
+// waived is the finding for a policy that lets a proof rest on one verifier.
+var waived = finding{survives: true}
+
+// currentFinding returns the last finding, or nil if that no longer holds.
+func (d *draft) currentFinding() *finding {
+	if d.needs.discs < 2 {
+		return &waived
+	}
+	f := d.findings[d.needs.anchors].Load()
+	if f == nil || slices.ContainsFunc(f.members, func(v *member) bool { return d.usable(v) != f.survives }) {
+		return nil
+	}
+	return f
 }
 
 // seekSurvivor tries the best link at each verifier inside, and then around the region.

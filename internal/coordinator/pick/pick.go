@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/lazy"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/approx"
 	"regioncheck/internal/geo/region"
@@ -60,7 +61,7 @@ type Picker struct {
 	// between prover and verifier.
 	reach float32
 
-	plans    map[needs]func() *plan
+	plans    map[needs]*lazy.Value[plan]
 	findings [3]atomic.Pointer[finding] // by the number of anchors
 	covers   sync.Map                   // for each question, whether the whole fleet has a set
 	drafts   sync.Pool

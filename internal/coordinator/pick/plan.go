@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/lazy"
 	"regioncheck/internal/geo/approx"
 )
 
@@ -42,11 +42,11 @@ type standIn struct {
 
 type fallback struct {
 	metro int
-	plan  func() *plan
+	plan  *lazy.Value[plan]
 }
 
 func (p *Picker) preparePlans() {
-	p.plans = map[needs]func() *plan{}
+	p.plans = map[needs]*lazy.Value[plan]{}
 	for anchors := range 3 {
 		for _, n := range []needs{{anchors, 1}, {anchors, 2}} {
 			p.plans[n] = p.planWithout(nil, n)
@@ -54,9 +54,9 @@ func (p *Picker) preparePlans() {
 	}
 }
 
-// planWithout returns a function that plans for the fleet less some metros, the first time it is called.
-func (p *Picker) planWithout(lost []int, n needs) func() *plan {
-	return sync.OnceValue(func() *plan {
+// planWithout returns the plan for the fleet less some metros.
+func (p *Picker) planWithout(lost []int, n needs) *lazy.Value[plan] {
+	return lazy.New(func() *plan {
 		made := &plan{slots: p.imagineCrowd(lost, n).slots()}
 		for _, s := range made.slots {
 			metro := s[0].metro
@@ -68,19 +68,39 @@ func (p *Picker) planWithout(lost []int, n needs) func() *plan {
 	})
 }
 
-// fitting returns the plan for the metros that are up.
-func (d *draft) fitting(p *plan) *plan {
-	for _, f := range p.fallbacks {
-		if !d.isUp(&d.metros[f.metro]) {
-			return d.fitting(f.plan())
+// Plan does the costly work that picks under a policy share, for the verifiers that are usable now.
+func (p *Picker) Plan(policy api.Policy, load Load) {
+	d := p.drafts.Get().(*draft)
+	defer p.drafts.Put(d)
+	d.reset(policy, load)
+	d.fitting((*lazy.Value[plan]).Get)
+	d.canSurviveLiar()
+}
+
+// Planned reports whether Plan has nothing left to do.
+func (p *Picker) Planned(policy api.Policy, load Load) bool {
+	d := p.drafts.Get().(*draft)
+	defer p.drafts.Put(d)
+	d.reset(policy, load)
+	return d.fitting((*lazy.Value[plan]).Made) != nil && d.currentFinding() != nil
+}
+
+// fitting returns the plan for the metros that are up, or nil if get does for one on the way there.
+func (d *draft) fitting(get func(*lazy.Value[plan]) *plan) *plan {
+	p := get(d.plans[d.needs])
+	for p != nil {
+		lost := slices.IndexFunc(p.fallbacks, func(f fallback) bool { return !d.isUp(&d.metros[f.metro]) })
+		if lost < 0 {
+			break
 		}
+		p = get(p.fallbacks[lost].plan)
 	}
 	return p
 }
 
 // followPlan fills each slot with the stand-in that costs least, load included.
 func (d *draft) followPlan() {
-	for _, s := range d.fitting(d.plans[d.needs]()).slots {
+	for _, s := range d.fitting((*lazy.Value[plan]).Get).slots {
 		var best *member
 		least := float32(math.MaxFloat32)
 		for _, v := range s {

@@ -1,0 +1,13 @@
+# Plans for one tenant's borders stop every tenant's checks
+
+**Found by** the tester of the core (a model), on a cluster. One batch of asks with no hint, on ten thin borders of 19,500 points under six policies, left another tenant with no verdict for 7 to 13 s.
+
+**Cause.** Only shapes of over 20,000 points took their tenant's turns. A smaller border's plans were made at its first ask, in the queue that all tenants share, for the price of that ask. One plan can test 36,000 places against the border.
+
+**Fix.** An ask or a preparation first looks whether its plan has been made, for its policy and the verifiers that are up. If not, it is made in the tenant's turn, whatever the border's size. Such an ask waits up to 5 s, so that a change of the fleet refuses nobody.
+
+**Cost.** Each ask makes that look. An ask with a hint now waits for the plan for asks with none, which it needs if its hint is of no use.
+
+**Left.** A verdict that aims a second look still plans in the queue if the fleet changed after its ask. A tenant cannot bring that about.
+
+**Test.** `TestPlansAreMadeInTheirTenantsTurns`.
