@@ -135,6 +135,7 @@ type Conn struct {
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
 // The two ends tell each other the cluster version that they know.
 func NewConn(conn net.Conn, patience time.Duration, known *version.Known) *Conn {
+	limitResending(conn)
 	return &Conn{
 		conn: conn, known: known, queued: make(chan struct{}, 1),
 		reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record),

@@ -27,16 +27,7 @@ func (n *narrowEnd) Read(b []byte) (int, error) {
 
 func TestAPacedFrameLeavesLittleOnTheWay(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	sender, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer sender.Close()
-	receiver, err := listener.Accept()
-	require.NoError(t, err)
-	defer receiver.Close()
-
+	sender, receiver := connectedPair(t)
 	page := Frame{Kind: KindReply, Payload: bytes.Repeat([]byte("verdict"), 100_000)}
 	written := make(chan error, 1)
 	go func() { written <- NewConn(sender, 0, new(version.Known)).WritePaced(page) }()

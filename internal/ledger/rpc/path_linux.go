@@ -23,6 +23,14 @@ func limitUnsent(conn net.Conn) {
 	onSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent) }) // it affects only speed
 }
 
+// limitResending ends a connection whose bytes stay unacknowledged for as long as a write may take. If only large packets are
+// lost, the peer is still heard, and TCP would back off for minutes after the fault has ended.
+func limitResending(conn net.Conn) {
+	onSocket(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(writeTimeout.Milliseconds())) // fails only once Write will too
+	})
+}
+
 func pathOf(conn net.Conn) (p path) {
 	onSocket(conn, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {

@@ -8,4 +8,6 @@ func pathOf(net.Conn) path { return path{} }
 
 func limitUnsent(net.Conn) {}
 
+func limitResending(net.Conn) {}
+
 func unacknowledged(net.Conn) int { return 0 }
