@@ -90,6 +90,10 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	empty, err := rival.Feed(ctx, api.FeedQuery{})
 	require.NoError(t, err)
 	assert.Equal(t, api.CodeBadRequest, refusal(regulator.Feed(ctx, api.FeedQuery{Cursor: empty.Cursor})), "another tenant's cursor")
+	for region, want := range map[string]api.Code{"US-CO": "", "US-CO-2": api.CodeBadRequest} {
+		reader := lab.As(run(lab.AdminKey, 0, create+" --scope feed --region "+region))
+		assert.Equal(t, want, refusal(reader.Feed(ctx, api.FeedQuery{Cursor: page.Cursor})), "a cursor of US-CO with a key for %s", region)
+	}
 
 	// inShell runs a script in which feed is the command, and returns what it leaves in the file out.
 	inShell := func(script string) string {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -78,11 +79,12 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 		return api.Refuse(api.CodeConflict, "the tenant has no feed: create an API key for it with the scope feed")
 	}
 	refs := subjectRefs(*salt)
-	if cursor.feed != 0 && cursor.feed != refs.feed() {
+	own := refs.feed(r.Key.Regions)
+	if cursor.feed != 0 && cursor.feed != own {
 		return errForeignCursor
 	}
 	if boundCursors.On(s.Catalog.Snapshot().Version()) {
-		cursor.feed = refs.feed()
+		cursor.feed = own
 	}
 
 	removals, rev, err := removal.Since(ctx, s.Catalog, r.Tenant, cursor.rev, query.Limit)
@@ -159,9 +161,10 @@ func (salt subjectRefs) of(subjectHash [32]byte) string {
 	return hex.EncodeToString(sum[:16])
 }
 
-// feed is a number, never zero, that tells this salt from others.
-func (salt subjectRefs) feed() uint64 {
-	sum := mac.Sum(salt, []byte("cursor"))
+// feed is a number, never zero, that tells this salt's feed of some regions from any other. A cursor has passed over the
+// verdicts of all other regions.
+func (salt subjectRefs) feed(regions []string) uint64 {
+	sum := mac.Sum(salt, fmt.Appendf(nil, "cursor%q", slices.Compact(slices.Sorted(slices.Values(regions)))))
 	return uint64(binary.BigEndian.Uint32(sum[:])) + 1
 }
 

@@ -38,7 +38,7 @@ type feedCursor struct {
 type jump struct{ from, to uint64 }
 
 var errForeignCursor = api.Refuse(api.CodeBadRequest,
-	"the cursor is of another tenant's feed, of another cluster's, or of one that a recovery has lost: use this feed's own, or start again with none")
+	"the cursor is of another tenant's feed, of another cluster's, of a key with other regions, or of one that a recovery has lost: use this feed's own, or start again with none")
 
 func (c feedCursor) String() string {
 	if c.feed == 0 {
