@@ -68,13 +68,17 @@ func (p *sessionPlay) check(ctx context.Context, ask api.Ask) (*api.Verdict, err
 	case "replay":
 		return &api.Verdict{Token: p.verdicts[0]}, nil
 	case "CONFIRMED", "REJECTED":
-		claims, _ := p.table.usual(p.t)
-		claims["outcome"], claims["seq"] = with, len(p.verdicts)+1
-		token := p.table.sign(p.t, "own", claims)
-		p.verdicts = append(p.verdicts, token)
-		return &api.Verdict{Token: token}, nil
+		return &api.Verdict{Token: p.newVerdict(with)}, nil
 	}
 	return nil, api.Refuse(api.Code(with), "refused")
+}
+
+func (p *sessionPlay) newVerdict(outcome string) (token string) {
+	claims, _ := p.table.usual(p.t)
+	claims["outcome"], claims["seq"] = outcome, len(p.verdicts)+1
+	token = p.table.sign(p.t, "own", claims)
+	p.verdicts = append(p.verdicts, token)
+	return token
 }
 
 func (p *sessionPlay) call(ctx context.Context, verb, name, place string) {
@@ -132,6 +136,11 @@ func (p *sessionPlay) take(step string) {
 		p.session.Close()
 	case "open":
 		p.open()
+	case "saved":
+		p.stored = ""
+		if words[1] == "verdict" {
+			p.stored = p.newVerdict("REJECTED")
+		}
 	case "store":
 		p.storeErr = map[string]error{"down": errStoreDown}[words[1]]
 	default:

@@ -75,6 +75,8 @@ export class Book {
   readonly #sessions = new Map<string, { ask: Ask; challenge: string; submitted: Set<string> }>();
   /** Each player's newest verdict. It outlasts their sessions, so that opening another clears no doubt about travel. */
   readonly #newest = new Map<string, { session: string; verdict: string }>();
+  /** The session that each player opened last. No other may end its check, which began from an older verdict. */
+  readonly #lastOpened = new Map<string, string>();
 
   constructor(
     private readonly client: Client,
@@ -90,6 +92,7 @@ export class Book {
   /** Starts a location check. The address is the one that the request came from. */
   async open({ player, subjectKey, device, prepared }: Visit, address: string): Promise<Opened> {
     const session = randomUUID();
+    this.#lastOpened.set(player, session);
     const ask: Ask = {
       region,
       subject: player,
@@ -124,7 +127,10 @@ export class Book {
     const submitted = open.challenge;
     const { token: verdict, retry_hint: hint } = await this.client.submit({ token: submitted, reports });
     // A submission that is repeated gives its old verdict again, which must not replace a later one.
-    if (!open.submitted.has(submitted)) this.#newest.set(open.ask.subject, { session, verdict });
+    if (!open.submitted.has(submitted)) {
+      if (this.#lastOpened.get(open.ask.subject) !== session) throw new RecheckError("the player has begun a later check");
+      this.#newest.set(open.ask.subject, { session, verdict });
+    }
     open.submitted.add(submitted);
     if (!hint) return {};
     // The answer to a challenge with a hint has no retry_hint, so there is never a third look. The prepared connections are used up.

@@ -174,8 +174,7 @@ export class Session {
   async #check(address: string, trigger: Trigger, signal?: AbortSignal): Promise<Result> {
     const news = this.#news;
     const ended = await within({ signal }, stepLimitMs, async (left): Promise<Obtained> => {
-      const previous = (await this.#previous.load()) ?? undefined;
-      const { token, region } = await this.#obtain(this.#ask(address, trigger, previous), left.toSignal());
+      const [{ token, region }, previous] = await this.#obtainNext(address, trigger, left.toSignal());
       left.throwIfAborted();
       const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address };
       const found = await this.#weigh({ token, want }).catch(async (error: unknown) => {
@@ -187,6 +186,23 @@ export class Session {
       return { token, want, found };
     }, "the check did not end").catch((error: unknown) => ({ error }));
     return { address, news, ...ended };
+  }
+
+  /**
+   * Gives a verdict whose ask carried what the store still holds. If another session has saved one meanwhile, it checks
+   * again, since the service has not compared the two.
+   */
+  async #obtainNext(address: string, trigger: Trigger, signal: AbortSignal): Promise<[Verdict, string | undefined]> {
+    for (;;) {
+      const previous = await this.#load();
+      const verdict = await this.#obtain(this.#ask(address, trigger, previous), signal);
+      if ((await this.#load()) === previous) return [verdict, previous];
+    }
+  }
+
+  async #load(): Promise<string | undefined> {
+    const stored = (await this.#previous.load()) ?? "";
+    return stored === "" ? undefined : stored;
   }
 
   /** Makes the check, and repeats it without what the service cannot take. */

@@ -56,14 +56,17 @@ async function playSession(t: TestContext, steps: string[]): Promise<void> {
   const previous = { load: async () => (await reach()).token, save: async (token: string) => ((await reach()).token = token) };
   const asks: Ask[] = [];
   const verdicts: string[] = [];
+  const newVerdict = (outcome: string) => {
+    verdicts.push(tokenOf("own", { outcome, seq: verdicts.length + 1 }));
+    return verdicts.at(-1);
+  };
   let answer: (word: string) => void = (word) => assert.fail(word);
   const check = async (ask: Ask) => {
     asks.push(ask);
     const word = await new Promise<string>((resolve) => (answer = resolve));
     if (word === "replay") return { token: verdicts[0] } as Verdict;
     if (word !== word.toUpperCase()) throw new ProblemError({ title: "", status: word === "overloaded" ? 429 : 400, code: word, detail: "" });
-    verdicts.push(tokenOf("own", { outcome: word, seq: verdicts.length + 1 }));
-    return { token: verdicts.at(-1) } as Verdict;
+    return { token: newVerdict(word) } as Verdict;
   };
   const open = () => new Session({ gate, wants: [usual.want], nearKm: 2500, check, previous });
   let session = open();
@@ -77,7 +80,7 @@ async function playSession(t: TestContext, steps: string[]): Promise<void> {
       locate: () => follow(first, session.locate(address, timeoutMs ? { timeoutMs: Number(timeoutMs) } : undefined)),
       recheck: () => follow(first, session.recheck(address, "movement")),
       asks: () => {
-        const made = asks.splice(0).map((ask) => `asks ${ask.trigger ?? "-"} ${ask.previous ? verdicts.indexOf(ask.previous) + 1 : "-"}`);
+        const made = asks.splice(0).map((ask) => `asks ${ask.trigger ?? "-"} ${ask.previous === undefined ? "-" : verdicts.indexOf(ask.previous) + 1}`);
         assert.deepEqual(made, [step]);
       },
       answer: () => answer(first),
@@ -86,6 +89,7 @@ async function playSession(t: TestContext, steps: string[]): Promise<void> {
       timer: () => wait(300, () => asks.length > 0),
       close: () => session.close(),
       open: () => (session = open()),
+      saved: () => (store.token = first === "verdict" ? newVerdict("REJECTED") : ""),
       store: () => (store.state = first),
     };
     await (verbs[verb] ?? assert.fail(step))();

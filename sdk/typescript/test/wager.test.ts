@@ -149,6 +149,16 @@ test("a new session carries the last verdict, and ends the earlier session", asy
   await assert.rejects(book.bet({ player: "ann", session: first.session }, "192.0.2.1"), /last check is not this session's/);
 });
 
+test("a check that a later one has overtaken takes no bet", async () => {
+  const answer = () => Promise.resolve({ token: "token" });
+  const book = new Book({ challenge: answer, submit: answer }, {}, {});
+  const open = () => book.open({ player: "ann", subjectKey: "key" }, "192.0.2.1");
+  const slow = await open();
+  await book.prove(await open());
+  await assert.rejects(book.prove(slow), /later check/);
+  await assert.rejects(book.bet({ player: "ann", session: slow.session }, "192.0.2.1"), /last check is not this session's/);
+});
+
 test("bad requests are refused with the cause", async () => {
   for (const [path, body, status, cause] of [
     ["open", "{", 400, /not JSON/],

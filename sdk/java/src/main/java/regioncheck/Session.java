@@ -250,8 +250,13 @@ public final class Session implements AutoCloseable {
   }
 
   private Obtained obtain(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
-    String previous = store.load();
-    Verdict verdict = ask(address, trigger, previous);
+    String previous;
+    Verdict verdict;
+    // If another session saves a verdict meanwhile, the service has not compared the two.
+    do {
+      previous = loadPrevious();
+      verdict = ask(address, trigger, previous);
+    } while (!Objects.equals(loadPrevious(), previous));
     Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0)).address(address);
     Location found;
     try {
@@ -264,6 +269,14 @@ public final class Session implements AutoCloseable {
     }
     remember(verdict.token(), previous);
     return new Obtained(verdict.token(), want, found);
+  }
+
+  private String loadPrevious() throws IOException, InterruptedException {
+    if (Thread.interrupted()) { // The check's time is up, so it must not be made again.
+      throw new InterruptedException();
+    }
+    String stored = store.load();
+    return "".equals(stored) ? null : stored;
   }
 
   /** Makes the check, and repeats it without what the service cannot take. What is null is left out. */

@@ -114,11 +114,17 @@ class SessionTableTest {
       checks.add(check);
       String with = check.answer().join();
       if (Set.of("CONFIRMED", "REJECTED").contains(with)) {
-        verdicts.add(issuer.token(Issuer.HEADER, 0, Json.GSON.toJsonTree(Map.of("outcome", with, "seq", verdicts.size() + 1))));
+        newVerdict(with);
       } else if (!"replay".equals(with)) {
         throw new ProblemException(new ProblemException.Problem("overloaded".equals(with) ? 429 : 400, with, "", 0, false));
       }
       return new Verdict(verdicts.get("replay".equals(with) ? 0 : verdicts.size() - 1), "", "US-CO", "", "", null);
+    }
+
+    private String newVerdict(String outcome) {
+      String token = issuer.token(Issuer.HEADER, 0, Json.GSON.toJsonTree(Map.of("outcome", outcome, "seq", verdicts.size() + 1)));
+      verdicts.add(token);
+      return token;
     }
 
     void take(String[] words) throws Exception {
@@ -146,6 +152,9 @@ class SessionTableTest {
         case "close" -> session.close();
         case "open" -> {
           session = open();
+        }
+        case "saved" -> {
+          stored = "verdict".equals(words[1]) ? newVerdict("REJECTED") : "";
         }
         case "store" -> {
           storeDown = "down".equals(words[1]);
