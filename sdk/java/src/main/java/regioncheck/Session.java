@@ -257,7 +257,8 @@ public final class Session implements AutoCloseable {
       previous = loadPrevious();
       verdict = ask(address, trigger, previous);
     } while (!Objects.equals(loadPrevious(), previous));
-    Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0)).address(address);
+    String region = verdict.region();
+    Want want = wants.stream().filter(one -> one.region().equals(region)).findFirst().orElse(wants.get(0)).address(address);
     Location found;
     try {
       found = gate.locate(verdict.token(), want, nearKm);
