@@ -8,8 +8,8 @@
 
 **Fix.** The two are joined into one stored shape, so challenges, records and `verify` keep their formats. A tenant's upload joins at once. After the operator's, or an upgrade, coordinators do it, and that tenant's asks get retry-later until then. Refusing the tenant's upload would not have helped when the operator's comes second.
 
-**Cost.** Each join takes room of the tenant's, and has a new hash, which a gate that lists `zonesHashes` must be given. The limit of 2,000 is for both. A coordinator of 0.6.0 goes on as before.
+**Cost.** Each join takes room of the tenant's, and has a new hash, which a gate that lists `zonesHashes` must be given. A coordinator of 0.6.0 goes on as before.
 
 **Test.** `TestATenantsZonesNeverHideTheSharedOnes`.
 
-**A bug of the fix,** found by a tester (a model). The operator's upload could take a tenant over 2,000, and stop its asks with no word. That upload is now refused, and names the tenant (`TestSharedZonesThatWouldStopATenantsChecksAreRefused`). Zones from before the upgrade, or two uploads at the same moment, can still be over the limit. The tenant's asks then say so, but `status` does not.
+**A bug of the fix** was [one limit for both sets](tenant-blocks-shared-zones.md).

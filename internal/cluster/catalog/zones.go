@@ -84,9 +84,6 @@ func ZonesHash(s *Snapshot, tenant, name string) (string, error) {
 	if joined, ready := joinOf(s, RegionID(tenant, name), own, shared); ready {
 		return joined, nil
 	}
-	if err := checkJoinable(own, shared); err != nil {
-		return "", err
-	}
 	return "", errNotJoined
 }
 
@@ -108,9 +105,6 @@ func layersOf(s *Snapshot, tenant, name string) (own, shared ZoneLayer) {
 func PutZones(tx *Tx, id string, encoded []byte, count int) (inUse ZoneLayer, added []api.RegionVersion, _ error) {
 	hash := ShapeID(sha256.Sum256(encoded))
 	layer, _ := zoneLayers.Read(tx, id)
-	if err := checkShared(tx.snapshot, id, hash, count); err != nil {
-		return inUse, nil, err
-	}
 	if err := storeShape(tx, id, hash, encoded); err != nil {
 		return inUse, nil, err
 	}

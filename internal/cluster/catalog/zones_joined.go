@@ -40,26 +40,6 @@ func joinOf(s *Snapshot, id string, own, shared ZoneLayer) (hash string, ready b
 	return join.Joined, true
 }
 
-func checkJoinable(own, shared ZoneLayer) error {
-	if own.Count+shared.Count > api.MaxZones {
-		return api.Refuse(api.CodeConflict, "the tenant's %d exclusion zones and the %d shared ones are over the limit of %d together: upload fewer of its own",
-			own.Count, shared.Count, api.MaxZones)
-	}
-	return nil
-}
-
-// checkShared refuses shared zones that some tenant's own could not be joined with, since its asks would be refused.
-func checkShared(s *Snapshot, id, hash string, count int) error {
-	for other, own := range zoneLayers.All(s, "") {
-		tenant, name, _ := strings.Cut(other, "/")
-		if tenant != "" && id == RegionID("", name) && own.Hash != hash && own.Count+count > api.MaxZones {
-			return api.Refuse(api.CodeConflict, "the tenant %s has %d exclusion zones of its own, which with these %d are over the limit of %d: "+
-				"upload fewer, or first replace or remove the tenant's", tenant, own.Count, count, api.MaxZones)
-		}
-	}
-	return nil
-}
-
 func (l *ZoneLayer) joinedAs(hash string, shared ZoneLayer) ZoneLayer {
 	joined := *l
 	if hash != l.Hash {
@@ -79,9 +59,6 @@ func (l *ZoneLayer) join(tx *Tx, id string, encoded []byte) (inUse ZoneLayer, ad
 	shared, _ := zoneLayers.Read(tx, RegionID("", name))
 	if shared.Hash == "" || shared.Hash == l.Hash {
 		return *l, nil, nil
-	}
-	if err := checkJoinable(*l, shared); err != nil {
-		return inUse, nil, err
 	}
 	sharedEncoded, err := tx.catalog.EncodedShape(tx.ctx, shared.Hash)
 	if err != nil {

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/version"
+	"regioncheck/internal/geo/region"
 )
 
 func (b borders) putZones(encoded []byte) {
@@ -59,16 +62,36 @@ func TestAReaderOfWhatIsWrittenMissesNothingAcrossARecovery(t *testing.T) {
 	assert.Equal(t, []int{1, 0}, []int{read(2), read(2)}, "its list came late")
 }
 
-func TestSharedZonesThatWouldStopATenantsChecksAreRefused(t *testing.T) {
-	b := newBorders(t, version.Newest)
-	b.putZones([]byte("own"))
-	share := func(id string, count int) error {
-		return b.Update(t.Context(), func(tx *Tx) error {
-			_, _, err := PutZones(tx, id, []byte("shared"), count)
-			return err
-		})
+// fullFileOfZones returns the stored form of as many zones as one file may have.
+func fullFileOfZones(t *testing.T, prefix string) []byte {
+	t.Helper()
+	features := make([]string, api.MaxZones)
+	for i := range features {
+		features[i] = fmt.Sprintf(`{"type":"Feature","properties":{"name":"%s%d"},"geometry":{"type":"Polygon",`+
+			`"coordinates":[[[%[3]d,%[4]d],[%[3]d.01,%[4]d],[%[3]d,%[4]d.01],[%[3]d,%[4]d]]]}}`, prefix, i, i%50, i/50)
 	}
-	require.ErrorContains(t, share("/r", api.MaxZones), "the tenant a has 1")
-	require.NoError(t, share("/r", api.MaxZones-1))
-	require.NoError(t, share("/other", api.MaxZones))
+	zones, err := region.ParseZones([]byte(`{"type":"FeatureCollection","features":[`+strings.Join(features, ",")+`]}`), region.Options{NameBy: "name"})
+	require.NoError(t, err)
+	return zones.Encode()
+}
+
+func TestATenantAndTheOperatorMayEachHaveAFullFileOfZones(t *testing.T) {
+	for _, order := range [][]string{{"a/r", "/r"}, {"/r", "a/r"}} {
+		b := newBorders(t, version.Newest)
+		for _, id := range order {
+			encoded := fullFileOfZones(t, id)
+			require.NoError(t, b.Update(t.Context(), func(tx *Tx) error {
+				_, _, err := PutZones(tx, id, encoded, api.MaxZones)
+				return err
+			}))
+		}
+		require.NoError(t, b.JoinZones(t.Context()))
+		hash, err := ZonesHash(b.Snapshot(), "a", "r")
+		require.NoError(t, err)
+		stored, err := b.VisibleShape(t.Context(), "a", hash)
+		require.NoError(t, err)
+		joined, err := region.DecodeZones(stored)
+		require.NoError(t, err)
+		assert.Equal(t, 2*api.MaxZones, joined.Len())
+	}
 }

@@ -17,6 +17,9 @@ import (
 // zonesFormat begins the stored form of zones. No region's format will reach it.
 const zonesFormat = 0x81
 
+// maxJoinedZones allows a tenant and the operator a full file each, so that neither's upload can block the other's.
+const maxJoinedZones = 2 * api.MaxZones
+
 // Zones is one version of a region's exclusion zones, which may overlap. It never changes, so it is safe for concurrent use.
 type Zones struct {
 	// names are sorted within each file that they came from, and areas has an entry for each.
@@ -96,15 +99,14 @@ func (z *Zones) Encode() []byte {
 	return b
 }
 
-// JoinZones returns the stored form of the zones of two stored forms, which may have at most api.MaxZones together.
-// It decodes no geometry.
+// JoinZones returns the stored form of the zones of two uploads. It decodes no geometry.
 func JoinZones(first, second []byte) ([]byte, error) {
 	var entries []byte
 	total := 0
 	for _, encoded := range [...][]byte{first, second} {
 		in := codec.NewReader(encoded)
 		in.Require(in.Below(256) == zonesFormat)
-		for range readCount(&in, 1, api.MaxZones-total) {
+		for range readCount(&in, 1, api.MaxZones) {
 			name := in.Bytes()
 			entries = codec.AppendBytes(codec.AppendBytes(entries, name), in.Bytes())
 			total++
@@ -123,7 +125,7 @@ func IsZones(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == zon
 func DecodeZones(data []byte) (*Zones, error) {
 	z, in := new(Zones), codec.NewReader(data)
 	in.Require(in.Below(256) == zonesFormat)
-	for range readCount(&in, 1, api.MaxZones) {
+	for range readCount(&in, 1, maxJoinedZones) {
 		z.names = append(z.names, string(in.Bytes()))
 		area, err := Decode(in.Bytes())
 		if err != nil {
