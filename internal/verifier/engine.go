@@ -251,6 +251,7 @@ func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
 		return
 	}
 	x.probes[n].arrived, x.probes[n].signature = arrived, p.Signature
+	x.probes[n].lost = e.watch.last.LostSince(x.drawn)
 	e.counts.stamps.add(from.Stream != 0, x.probes[n].stamped, d.Stamped)
 	if x.answered++; x.data != nil && n == 0 {
 		x.data.choose(x.probes[0].trip(), e.budget)
@@ -263,7 +264,7 @@ func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
 }
 
 func (e *engine) probe(x *exchange, out *outbox) {
-	if x.draw(e.now); x.tell && x.data == nil {
+	if x.draw(e.watch.last); x.tell && x.data == nil {
 		x.progress = x.status(e.agreement)
 	}
 	out.send(x.peer, x.outstanding(), true)

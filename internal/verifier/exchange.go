@@ -34,6 +34,7 @@ type exchange struct {
 	data    *dataProof // nil if only the key is proven
 
 	probes   []probe
+	drawn    stamp.Reading // from before the outstanding probe left
 	progress wire.Progress // as the outstanding probe tells it
 	answered int           // the probe with this index is the one outstanding
 	ended    bool
@@ -48,13 +49,16 @@ type exchange struct {
 type probe struct {
 	nonce         wire.Nonce
 	left, arrived time.Duration
+	lost          time.Duration // by the raw clock meanwhile, against the wall clock
 	signature     [sig.Size]byte
 	number        uint8
 	sent          bool // its first copy has been written
 	stamped       bool // left is the kernel's stamp
 }
 
-func (p *probe) trip() time.Duration { return p.arrived - p.left }
+// trip is the longer of the two clocks' counts. A time daemon corrects only the wall clock for a slow counter, but may
+// also slow it down.
+func (p *probe) trip() time.Duration { return p.arrived - p.left + p.lost }
 
 // outcome is what is remembered of an exchange until its pass expires. It holds
 // no pointer, so the collector never walks the table of them.
@@ -78,12 +82,13 @@ func (o *outcome) report(verifier string, run uint64) wire.Report {
 }
 
 // draw makes the next probe, which cannot leave before now.
-func (x *exchange) draw(now time.Duration) {
+func (x *exchange) draw(now stamp.Reading) {
 	x.probes = append(x.probes, probe{})
 	p := &x.probes[x.answered]
 	_, _ = rand.Read(p.nonce[:]) // never fails
 	p.number = uint8(len(x.probes))
-	p.left = now
+	p.left = now.After
+	x.drawn = now
 }
 
 // enough reports whether to stop probing. A third round trip can lower the

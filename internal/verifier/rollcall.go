@@ -24,6 +24,7 @@ func (e *engine) answerRollCall(d *stamp.Datagram, out *outbox) bool {
 	e.checkTick(&status)
 	p.Kind = wire.KindPresent
 	p.StalledUntil = status.StalledUntil
+	p.Clock = e.now
 	p.Began = a.remembered[p.Challenge].began
 	out.add(d.Path, a.rollKey.Append(out.buffer, p), false)
 

@@ -111,6 +111,25 @@ func TestNoFaultAtAnyInstantShortensAReport(t *testing.T) {
 	}
 }
 
+func TestASlowCounterShortensNoTripWhileTheWallClockIsTrue(t *testing.T) {
+	const trip = 40 * ms
+	for _, percent := range []time.Duration{1, 7} {
+		r := newRig(t)
+		slow := func() stamp.Reading {
+			reading := r.Clock()
+			reading.Before -= reading.Before * percent / 100
+			reading.After -= reading.After * percent / 100
+			return reading
+		}
+		r.engine.clock, r.engine.watch.last = slow, slow()
+		r.worker.socket = stamp.NewSocket(r.Kernel, slow)
+		report := r.client(trip).measure()
+		require.Equal(t, wire.Measured, report.Status)
+		assert.GreaterOrEqual(t, report.RTT, trip)
+		assert.Less(t, report.RTT, trip+trip/100)
+	}
+}
+
 func TestStampsKeepQueuesOutOfEveryReport(t *testing.T) {
 	r := newRig(t)
 	r.SendTime = 100 * time.Microsecond

@@ -1,14 +1,20 @@
-# A slow clock counts until it is found
-
-**Open.**
+# A slow clock counted until it was found
 
 **Found by** earlier work, which listed it as a known issue. The tester of timing, a model, showed it on real processes at 217042ec.
 
-**How it shows.** Two verifiers' clocks turn 7% slow, and a bettor outside is CONFIRMED in the first seconds.
+**How it showed.** Two verifiers' clocks turn 7% slow, and a bettor outside is CONFIRMED in the first seconds.
 
 **Cause.** A verdict does not wait for evidence about the clocks that timed it.
 
-**What is left to try.** No fix has been tried. A roll call's answer could carry the verifier's clock, so that a proven loss voids the report. That cannot show a loss of less than the coordinator's round trip.
-A verifier could also report the longer of a trip's times by its raw and its wall clock, which helps once a time daemon has caught up.
+**Fix.** Two checks now stand before each verdict.
 
-**Test.** `TestKnownASlowClockCountsUntilItIsFound` in `internal/coordinator/roster` is expected to fail.
+- A verifier reports the longer of a trip's counts by its raw clock and its wall clock. That needs no finding, and is exact once a time daemon has corrected the wall clock's rate.
+- The answer to a roll call carries the verifier's clock, by datagram from cluster version 3. If it shows any loss beyond the call's round trip, the verifier's earlier passes are void.
+
+**Still open:** [a smaller loss, by both of a machine's clocks](loss-within-a-round-trip.md).
+
+**Cost.** A roll call has 8 more bytes each way. While a time daemon speeds up a verifier's wall clock, its round trips are longer by that share. A coordinator whose own clock turns fast discards honest reports until it steps aside.
+
+**The detector by heartbeats stays.** A proof needs a loss of more than a round trip, so it cannot find 0.3% within 30 s on a long route.
+
+**Tests.** `TestASlowCounterShortensNoTripWhileTheWallClockIsTrue` in `internal/verifier`, and `TestALossThatTheRollCallShowsVoidsTheReport` in `internal/coordinator/roster`.

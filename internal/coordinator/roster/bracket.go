@@ -8,11 +8,14 @@ import "time"
 // passes an earlier upper bound, that clock has lost time. No delay can fake this, but it shows only a loss of more than a
 // round trip.
 //
-// A pause that stops a clock gives one proof, and shortens at most one probe. A clock is losing once it has given several.
+// Every verdict waits for such an answer, and any loss that it shows voids the verifier's earlier passes. A loss of over
+// lossSlack is also a proof against the clock. One pause can give one of those, so a clock is losing once it has given several.
 
 const (
 	// fairLoss is the share of the time that a good clock may lose, and lossSlack what it may lose besides.
 	fairLoss, lossSlack = 0.0015, 5 * time.Millisecond
+	// readingSlack allows for the steps of both clocks, and for cores whose counters differ.
+	readingSlack = 100 * time.Microsecond
 	// A clock is losing after proofsToBlame proofs within proofSpan.
 	proofsToBlame, proofSpan = 3, time.Minute
 	// That ends once it has been followed for firstHold with no proof. A clock that was losing before needs proofSpan.
@@ -38,12 +41,19 @@ type bracket struct {
 	hold        time.Duration
 }
 
-// hear takes a beat. trip is the most time that can have passed since the call that it is the first to answer, or never.
-// usualTrip is what such calls take.
-func (b *bracket) hear(at, clock, trip, usualTrip time.Duration) {
+// mostSince returns the most raw time that can have passed since a round. Rounds are on the monotonic clock, which a time
+// daemon may slow by a tenth.
+func mostSince(round, now time.Duration) time.Duration { return (now - round) * 9 / 8 }
+
+// hear takes a reading of the clock, and reports whether it shows a loss. trip is the most time that can have passed since
+// a call that it answers, or never. usualTrip is what such calls take.
+func (b *bracket) hear(at, clock, trip, usualTrip time.Duration) (lost bool) {
 	beat := sample{at, at - clock}
 	if !b.following {
 		b.follow(beat)
+	}
+	if clock < b.ceiling.at-b.ceiling.lag { // It was overtaken, so a gain since would look like a loss.
+		return false
 	}
 	excess := beat.lag - b.ceiling.lag - time.Duration(fairLoss*float64(at-b.ceiling.at))
 	b.suspect = excess-lossSlack > usualTrip
@@ -58,6 +68,7 @@ func (b *bracket) hear(at, clock, trip, usualTrip time.Duration) {
 		b.answeredAt = at
 		b.losing = b.losing && !b.cleanFor(b.hold, at)
 	}
+	return excess-readingSlack > trip
 }
 
 func (b *bracket) follow(from sample) {

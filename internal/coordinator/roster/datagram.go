@@ -15,7 +15,10 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-var callsByDatagram = version.Since(version.V2, "roll calls by datagram, which shorten the wait for a verdict")
+var (
+	callsByDatagram = version.Since(version.V2, "roll calls by datagram, which shorten the wait for a verdict")
+	timedCalls      = version.Since(version.V3, "a check of each verifier's clock before each verdict")
+)
 
 const (
 	// A call is repeated once its answer has taken a quarter longer than usual, and repeatSlack more.
@@ -84,7 +87,8 @@ func (r *Roster) postCall(m *Member, challenge wire.ChallengeID, now time.Durati
 	m.path.round = now
 	r.outbox = append(r.outbox, datagram{to: m.path.addr})
 	d := &r.outbox[len(r.outbox)-1]
-	m.path.key.Append(d.data[:0], wire.RollPacket{Kind: wire.KindRollCall, Challenge: challenge, Caller: m.path.caller, Round: now})
+	call := wire.RollPacket{Kind: wire.KindRollCall, Challenge: challenge, Caller: m.path.caller, Round: now, Timed: timedCalls.On(r.activeVersion())}
+	d.size = len(m.path.key.Append(d.data[:0], call))
 }
 
 // unlockAndSend releases r.mu, and then sends the calls that were posted under it.
@@ -126,6 +130,7 @@ func (r *Roster) repeatCall(m *Member, now time.Duration) {
 
 // hearDatagrams takes in answers, and ignores all else.
 func (r *Roster) hearDatagrams(packets [][]byte) {
+	heardAt := r.raw()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.now()
@@ -133,13 +138,16 @@ func (r *Roster) hearDatagrams(packets [][]byte) {
 		answer, ok := wire.ParseRollPacket(packet, wire.KindPresent)
 		m := r.byCaller[answer.Caller]
 		if ok && m != nil && m.path.key.Made(packet) && answer.Round <= m.path.round {
-			m.hearPresent(&answer, now)
+			m.hearPresent(&answer, now, heardAt)
 		}
 	}
 }
 
 // hearPresent takes an answer to a datagram. It is no beat: only the stream keeps a verifier up, or ends a grace period.
-func (m *Member) hearPresent(answer *wire.RollPacket, now time.Duration) {
+func (m *Member) hearPresent(answer *wire.RollPacket, now, heardAt time.Duration) {
+	if answer.Timed && m.bracket.hear(heardAt, answer.Clock, mostSince(answer.Round, now), m.Lag()) {
+		m.change(func(v *view) { v.slowUntil = max(v.slowUntil, answer.Clock) })
+	}
 	if answer.StalledUntil > m.view.Load().StalledUntil {
 		m.change(func(v *view) { v.StalledUntil = answer.StalledUntil })
 	}

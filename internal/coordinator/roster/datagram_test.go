@@ -26,7 +26,7 @@ func newUDPRig(t *testing.T, active version.Cluster) *udpRig {
 	r.cfg.Identity.Version.Hear(active)
 	r.setSender(func(out []datagram) {
 		for _, d := range out {
-			call, _ := wire.ParseRollPacket(d.data[:], wire.KindRollCall)
+			call, _ := wire.ParseRollPacket(d.packet(), wire.KindRollCall)
 			f := r.fleet[d.to.Port()]
 			r.calls[f] = append(r.calls[f], call)
 		}

@@ -192,5 +192,5 @@ func (r *Roster) noteClock(m *Member, detail string, value any) {
 	} else {
 		r.cfg.Log.Info("verifier's clock keeps time again", "verifier", m.name)
 	}
-	m.change(func(v *view) { v.slow, v.slowUntil = slow, v.Clock })
+	m.change(func(v *view) { v.slow, v.slowUntil = slow, max(v.slowUntil, v.Clock) })
 }

@@ -203,3 +203,18 @@ func TestACoordinatorThatStartsCutOffFromAFleetThatHasServedIsNotReady(t *testin
 	r.run(2 * gracePeriodQuiet)
 	require.True(t, r.Ready(), "a new cluster's verifiers may have yet to be started")
 }
+
+func TestAVerifiersOwnWordOfACutVoidsEarlierPasses(t *testing.T) {
+	id := identitytest.New(t).Issue(identity.Coordinator, "c1")
+	old := learntRig(t, id)
+	cut, well := old.lease(old.fleet[0]), old.lease(old.fleet[1])
+	old.clock += 7 * time.Second // Nobody hears any verifier in this time.
+	r := old.successor(id, old.notes()...)
+	f := r.fleet[0]
+	told := r.nextBeat(f)
+	told.CutUntil = cut.Clock + 5*time.Second
+	require.NoError(t, r.hear(f.Member, f.stream, told))
+	require.Equal(t, api.DiscardDown, f.since(cut))
+	require.Empty(t, f.since(r.lease(f)))
+	require.Empty(t, r.fleet[1].since(well))
+}

@@ -11,8 +11,11 @@ import (
 
 type datagram struct {
 	to   netip.AddrPort
-	data [wire.RollPacketSize]byte
+	data [wire.MaxRollPacket]byte
+	size int
 }
+
+func (d *datagram) packet() []byte { return d.data[:d.size] }
 
 // A port is the socket for roll calls.
 type port interface {
@@ -27,7 +30,7 @@ type plainPort struct{ sockets.UDP }
 
 func (p plainPort) send(out []datagram) {
 	for i := range out {
-		_, _ = p.WriteToUDPAddrPort(out[i].data[:], out[i].to)
+		_, _ = p.WriteToUDPAddrPort(out[i].packet(), out[i].to)
 	}
 }
 

@@ -33,7 +33,7 @@ func newPort(conn sockets.UDP) port {
 func (p batchPort) send(out []datagram) {
 	messages, buffers := make([]ipv4.Message, len(out)), make([][]byte, len(out))
 	for i := range out {
-		buffers[i] = out[i].data[:]
+		buffers[i] = out[i].packet()
 		messages[i] = ipv4.Message{Buffers: buffers[i : i+1], Addr: net.UDPAddrFromAddrPort(out[i].to)}
 	}
 	for len(messages) > 0 {

@@ -217,11 +217,14 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	called := time.Duration(min(b.Round, uint64(s.round)))
 	sinceCall := time.Duration(never)
 	if called > m.lag.round {
-		sinceCall = (now - called) * 9 / 8 // A round is on the monotonic clock, which a time daemon may slow by a tenth.
+		sinceCall = mostSince(called, now)
 		m.gauges.hearAnswer(now - called)
 		m.trips.add(now-called, now)
 	}
-	m.bracket.hear(heardAt, b.Clock, sinceCall, m.Lag())
+	if m.bracket.hear(heardAt, b.Clock, sinceCall, m.Lag()) {
+		v.slowUntil = max(v.slowUntil, b.Clock)
+	}
+	v.lostUntil = max(v.lostUntil, b.CutUntil)
 	m.lag.answer(called, now)
 	if !v.present && called > m.aliveAt && now-called <= r.answerWithin {
 		r.welcome(m, &v)

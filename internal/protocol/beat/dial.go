@@ -28,13 +28,15 @@ const (
 
 var errNoAnswer = errors.New("no answer yet")
 
-// keep dials addr again whenever its stream ends. It tells learn each list of
+// keep dials again whenever its stream ends. It tells learn each list of
 // coordinators, and an empty one once the last has had time to go stale.
-func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
+func (s *sender) keep(ctx context.Context, l *link, learn func([]string)) {
+	addr := l.addr
 	const forgetAfter = 100 // failures in a row
 	attempts, patience := make(chan attempt), callTimeout
 	for failures := 0; ; failures++ {
 		conn, err := s.connect(ctx, addr, attempts)
+		s.noteAttempt(l, err)
 		timedOut := false // again and again
 		if err == nil {
 			err = shakeHands(ctx, conn)

@@ -77,6 +77,8 @@ type Beat struct {
 	// Round repeats the last Call's, which shows that this beat was sent
 	// after that call and has not been lying in a buffer since before it.
 	Round uint64
+	// CutUntil is when the verifier last could reach no coordinator's machine, on its own clock. It is 0 before cluster version 3.
+	CutUntil time.Duration
 }
 
 // Call tells a verifier that the coordinator is listening. If its Round is a new one, the verifier beats at once.
@@ -174,6 +176,9 @@ func (m Beat) build(b *cryptobyte.Builder) {
 		flags |= flagResting
 	}
 	b.AddUint8(flags)
+	if m.CutUntil > 0 {
+		b.AddUint64(uint64(m.CutUntil))
+	}
 }
 
 func (m *Beat) parse(s *cryptobyte.String) bool {
@@ -184,6 +189,9 @@ func (m *Beat) parse(s *cryptobyte.String) bool {
 		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&flags)
 	m.Busy, m.Stopping, m.Unstamped = math.Float64frombits(busy), flags&flagStopping != 0, flags&flagUnstamped != 0
 	m.Resting = flags&flagResting != 0
+	if ok && !s.Empty() {
+		ok = readDuration(s, &m.CutUntil) && m.CutUntil > 0
+	}
 	// The comparisons also keep NaN out of admission's arithmetic.
 	return ok && flags <= flagStopping|flagUnstamped|flagResting && m.Busy >= 0 && m.Busy <= math.MaxFloat32
 }

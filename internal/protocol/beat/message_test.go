@@ -19,6 +19,7 @@ var samples = []Message{
 		Run: math.MaxUint64, PassKey: wire.PassKey{1}, Key: sig.PublicKey{2}, Clock: time.Hour, StalledUntil: time.Minute,
 		Busy: 0.25, Exchanges: 7, Refused: 5, Stopping: true, Unstamped: true,
 	}},
+	Beat{CutUntil: time.Minute},
 	Call{Round: 9, Version: version.V1},
 	Call{Round: 9, Version: version.V2},
 	Call{Version: version.V1, Notes: [Topics][]byte{1: {7}}},

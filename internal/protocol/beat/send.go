@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,6 +77,8 @@ type sender struct {
 	running sync.WaitGroup
 	outlets sync.Map // the set of open *outlet that have brought a call
 	roused  chan struct{}
+	// cutUntil is Beat.CutUntil.
+	cutUntil atomic.Int64
 
 	mu    sync.Mutex
 	links map[string]*link // by address
@@ -86,6 +89,8 @@ type link struct {
 	addr  string
 	stop  context.CancelFunc
 	named []string // the coordinators that it last listed
+	// unanswered says that its latest attempt to connect was neither accepted nor refused.
+	unanswered bool
 }
 
 // learn notes the coordinators that from has listed, and keeps a link to each
@@ -115,7 +120,7 @@ func (s *sender) learn(ctx context.Context, from *link, named []string) {
 			linkCtx, stop := context.WithCancel(ctx)
 			l := &link{addr: addr, stop: stop}
 			s.links[addr] = l
-			s.running.Go(func() { s.keep(linkCtx, l.addr, func(named []string) { s.learn(ctx, l, named) }) })
+			s.running.Go(func() { s.keep(linkCtx, l, func(named []string) { s.learn(ctx, l, named) }) })
 		}
 	}
 }

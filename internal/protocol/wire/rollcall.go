@@ -10,8 +10,10 @@ import (
 
 const (
 	rollTagSize = 16
-	// RollPacketSize is the length of a roll call and of its answer, so a verifier is no use as an amplifier.
-	RollPacketSize = HeaderSize + 4*8 + rollTagSize
+	// An answer is as long as its call, so a verifier is no use as an amplifier.
+	untimedRollPacket = HeaderSize + 4*8 + rollTagSize
+	// MaxRollPacket is the length of one that is Timed.
+	MaxRollPacket = untimedRollPacket + 8
 )
 
 // A RollPacket is a coordinator's call for a sign of life, or a verifier's answer, which repeats the call's fields.
@@ -27,6 +29,9 @@ type RollPacket struct {
 
 	// StalledUntil and Began are on the verifier's clock, and zero in a call. Began is also zero for an unknown exchange.
 	StalledUntil, Began time.Duration
+	// Timed says that the packet has a Clock. In an answer that is the verifier's, read after the call arrived.
+	Timed bool
+	Clock time.Duration
 }
 
 // A RollKey authenticates the roll calls of one run of one verifier, in both directions.
@@ -42,16 +47,19 @@ func (k *RollKey) Append(b []byte, p RollPacket) []byte {
 	for _, field := range [...]uint64{p.Caller, uint64(p.Round), uint64(p.StalledUntil), uint64(p.Began)} {
 		b = binary.BigEndian.AppendUint64(b, field)
 	}
+	if p.Timed {
+		b = binary.BigEndian.AppendUint64(b, uint64(p.Clock))
+	}
 	tag := mac.Sum(k[:], b[start:])
 	return append(b, tag[:rollTagSize]...)
 }
 
 // Made reports whether b was appended with this key.
 func (k *RollKey) Made(b []byte) bool {
-	const body = RollPacketSize - rollTagSize
-	if len(b) != RollPacketSize {
+	if !hasRollSize(b) {
 		return false
 	}
+	body := len(b) - rollTagSize
 	tag := mac.Sum(k[:], b[:body])
 	return subtle.ConstantTimeCompare(tag[:rollTagSize], b[body:]) == 1
 }
@@ -59,9 +67,18 @@ func (k *RollKey) Made(b []byte) bool {
 // ParseRollPacket reads a packet of that kind. Believe nothing in it before RollKey.Made.
 func ParseRollPacket(b []byte, want Kind) (RollPacket, bool) {
 	kind, challenge, _ := Peek(b)
-	if kind != want || len(b) != RollPacketSize {
+	if kind != want || !hasRollSize(b) {
 		return RollPacket{}, false
 	}
-	field := func(i int) uint64 { return binary.BigEndian.Uint64(b[HeaderSize+8*i:]) }
-	return RollPacket{kind, challenge, field(0), time.Duration(field(1)), time.Duration(field(2)), time.Duration(field(3))}, true
+	field := func(i int) time.Duration { return time.Duration(binary.BigEndian.Uint64(b[HeaderSize+8*i:])) }
+	p := RollPacket{
+		Kind: kind, Challenge: challenge, Caller: uint64(field(0)), Round: field(1),
+		StalledUntil: field(2), Began: field(3), Timed: len(b) == MaxRollPacket,
+	}
+	if p.Timed {
+		p.Clock = field(4)
+	}
+	return p, true
 }
+
+func hasRollSize(b []byte) bool { return len(b) == untimedRollPacket || len(b) == MaxRollPacket }

@@ -31,6 +31,11 @@ func (r Reading) JumpedSince(earlier Reading) bool {
 	return parted > slack+(r.After-earlier.Before)/9
 }
 
+// LostSince returns how much less the raw clock has surely counted than the wall clock, or 0.
+func (r Reading) LostSince(earlier Reading) time.Duration {
+	return max(0, earlier.leastOffset()-r.mostOffset())
+}
+
 // departure converts a send stamp, given readings from before the write and
 // after the stamp was collected. A stamp outside them is not believed.
 func departure(stamp time.Duration, before, after Reading) time.Duration {
