@@ -27,12 +27,16 @@ const quorum = 2
 // noteTooFewMetros has no count in it, since each new note rewrites the catalog.
 const noteTooFewMetros = "too few of the other metros have timed it"
 
+const noteElsewhere = "it does not answer its peers at its listed address"
+
 // Host is a verifier as it is listed.
 type Host struct {
 	api.Listing
 	Standing catalog.Standing
 	// Early keeps it on probation for now, whoever has timed it.
 	Early bool
+	// Elsewhere does too, since the machine that was timed may not be the one at its address.
+	Elsewhere bool
 }
 
 // Trip is a round trip that one verifier timed to another's key.
@@ -93,6 +97,8 @@ func Decide(hosts []Host, trips []Trip, speed float64) map[string]Finding {
 		case len(p.conflicts) > 0:
 			f.Note = "in dispute: " + p.describe()
 		case p.Standing != catalog.Probation:
+		case p.Elsewhere:
+			f.Note = noteElsewhere
 		case !p.Early && p.timedByMostOf(fleet):
 			f.Standing = catalog.Active
 		default:

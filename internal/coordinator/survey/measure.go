@@ -11,6 +11,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
@@ -41,6 +43,8 @@ type sighting struct {
 	trips   []Trip
 	// whole says that every metro timed it.
 	whole bool
+	// elsewhere says that it is on probation, and that this run did not answer at its listed address.
+	elsewhere bool
 }
 
 // measure surveys the subjects, then each verifier that conflicts with one of
@@ -105,7 +109,22 @@ func (f *fleet) sight(ctx context.Context, subject *member, pace *rate.Limiter) 
 		})
 	}
 	_ = g.Wait() // none fails
+	if subject.Standing == catalog.Probation && len(s.trips) > 0 {
+		s.elsewhere = !f.answersAtItsAddress(ctx, s)
+	}
 	return s
+}
+
+// answersAtItsAddress has one of the subject's timers call it back. Orders reach the subject on its own stream, so its
+// trips show only where some machine with its credentials is, which may be the one that it is about to leave.
+func (f *fleet) answersAtItsAddress(ctx context.Context, s sighting) bool {
+	peer := f.members[s.trips[rand.IntN(len(s.trips))].Timer]
+	lease, up := s.live.LeaseForTest()
+	if !up || lease.Run != s.seenRun {
+		return false
+	}
+	_, signed := f.fetchReport(ctx, s.member, peer, lease)
+	return signed
 }
 
 // timeFrom has a metro's verifiers time the subject, in random order, until
@@ -132,9 +151,19 @@ func (f *fleet) timeFrom(ctx context.Context, metro []*member, subject *member) 
 // It counts only if it would in a verdict.
 func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool) {
 	lease, up := timer.live.LeaseForTest()
-	checker, err := timer.checker()
-	if !up || err != nil {
+	if !up {
 		return Trip{}, false
+	}
+	report, signed := f.fetchReport(ctx, timer, prover, lease)
+	good := signed && report.Status == wire.Measured && timer.live.Fault(lease.Run, lease.Clock) == ""
+	return Trip{Timer: timer.Verifier, Prover: prover.Verifier, RTT: report.RTT}, good
+}
+
+// fetchReport has the prover call the timer, and reports whether the run of the lease has signed what came back.
+func (f *fleet) fetchReport(ctx context.Context, timer, prover *member, lease roster.Lease) (wire.Report, bool) {
+	checker, err := timer.checker()
+	if err != nil {
+		return wire.Report{}, false
 	}
 	patience := time.Duration(float64(slowestTrip) * judge.Slowdown(f.speed))
 	life := min(tripsPerExchange*patience, api.ChallengeLife)
@@ -148,10 +177,9 @@ func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool
 		Patience: patience,
 	})
 	if err != nil {
-		return Trip{}, false
+		return wire.Report{}, false
 	}
 	report, err := wire.ParseReport(encoded)
-	good := err == nil && report.Status == wire.Measured && report.Verifier == timer.Verifier && report.Run == lease.Run &&
-		checker.Check(report.AppendSigned(nil, id, prover.key), report.Signature) && timer.live.Fault(lease.Run, lease.Clock) == ""
-	return Trip{Timer: timer.Verifier, Prover: prover.Verifier, RTT: report.RTT}, good
+	return report, err == nil && report.Verifier == timer.Verifier && report.Run == lease.Run &&
+		checker.Check(report.AppendSigned(nil, id, prover.key), report.Signature)
 }

@@ -9,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/verifier/stamp/stamptest"
 )
 
 func TestOnlyAListingThatMakesItsTripPossibleEndsADispute(t *testing.T) {
@@ -92,4 +94,25 @@ func TestClocksThatWereAheadPostponeNoSurvey(t *testing.T) {
 		a, _ := appointments.Get(w.catalog.Snapshot(), "Sofia")
 		return a.DueMs != misdatedMs
 	}, patience, poll)
+}
+
+func TestTheOldMachineCannotPassTheSurveyForANewAddress(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		stamptest.FollowFakeTime()
+		w := newWorld(t, false, honest("", five...)...)
+		w.await(catalog.Active, five...)
+		listAt := func(address string) *catalog.Verifier {
+			w.update(func(tx *catalog.Tx) {
+				v, _ := catalog.Verifiers.Read(tx, "Sofia")
+				v.SetStanding(tx, catalog.Probation)
+				v.UDP = address
+				catalog.Verifiers.Put(tx, "Sofia", v)
+			})
+			time.Sleep(longestProbationRetry + claimLife)
+			return w.entry("Sofia")
+		}
+		moved := listAt("127.0.0.2:1")
+		require.Equal(t, Finding{catalog.Probation, noteElsewhere}, Finding{moved.Standing, moved.Note})
+		require.Equal(t, catalog.Active, listAt(trueAddress).Standing)
+	})
 }

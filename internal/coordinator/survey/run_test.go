@@ -31,6 +31,8 @@ import (
 const (
 	patience = 30 * time.Second
 	poll     = 10 * time.Millisecond
+	// trueAddress is where every verifier of a world listens.
+	trueAddress = "127.0.0.1:1"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -114,7 +116,7 @@ func (w *world) join(n *node) {
 	w.edit("", func(*node) { w.nodes[n.Verifier] = n })
 	w.update(func(tx *catalog.Tx) {
 		catalog.Verifiers.Put(tx, n.Verifier, catalog.Verifier{
-			Listing: catalog.PutListing(tx, n.Listing, time.Now()), UDP: "127.0.0.1:1", Standing: w.settings.FirstStanding(""),
+			Listing: catalog.PutListing(tx, n.Listing, time.Now()), UDP: trueAddress, Standing: w.settings.FirstStanding(""),
 		})
 	})
 	born := time.Now()
@@ -141,7 +143,7 @@ func (w *world) probe(prover *node, o beat.Order) []byte {
 		Verifier: o.Peer, Run: timer.run, Status: wire.Measured,
 		RTT: fibre(timer.truth, prover.truth, 1.5), Addr: netip.IPv6Loopback(),
 	}, timer.signer
-	if timer.deaf {
+	if timer.deaf || o.UDP != trueAddress {
 		return nil
 	}
 	if timer.victims[prover.Verifier] {

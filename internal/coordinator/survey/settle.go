@@ -15,13 +15,13 @@ const disputeLife = 24 * time.Hour
 
 func tripOf(d *catalog.Dispute) Trip { return Trip{d.Timer, d.Prover, time.Duration(d.RTTNanos)} }
 
-// stillListed drops what was measured of verifiers whose listing has changed since. A sighting that would lose a conflict
+// stillListed drops what was measured of verifiers whose listing or address has changed since. A sighting that would lose a conflict
 // that way is dropped whole, so that the rest of it ends no probation.
 func (f *fleet) stillListed(sightings []sighting, measured *fleet) (kept []sighting) {
 	outdated := func(t Trip) bool { return !f.has(t.Timer, measured.members[t.Timer].listing) }
 	for _, s := range sightings {
 		losesConflict := slices.ContainsFunc(s.trips, func(t Trip) bool { return outdated(t) && measured.impossible(t) })
-		if f.has(s.Verifier, s.listing) && !losesConflict {
+		if f.has(s.Verifier, s.listing) && f.members[s.Verifier].udp == s.udp && !losesConflict {
 			s.trips = slices.DeleteFunc(slices.Clone(s.trips), outdated)
 			kept = append(kept, s)
 		}
@@ -36,14 +36,15 @@ func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[st
 	for _, d := range open {
 		trips = append(trips, tripOf(&d))
 	}
-	sighted, early := map[string]bool{}, map[string]bool{}
+	sighted, early, elsewhere := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, s := range sightings {
 		trips = append(trips, s.trips...)
 		sighted[s.Verifier], early[s.Verifier] = true, s.early(tx.Snapshot())
+		elsewhere[s.Verifier] = s.elsewhere
 	}
 	hosts := make([]Host, 0, len(f.members))
 	for name, m := range f.members {
-		hosts = append(hosts, Host{Listing: m.Listing, Standing: m.Standing, Early: early[name]})
+		hosts = append(hosts, Host{Listing: m.Listing, Standing: m.Standing, Early: early[name], Elsewhere: elsewhere[name]})
 	}
 	findings := Decide(hosts, trips, f.speed)
 
