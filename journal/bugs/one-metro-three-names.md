@@ -6,8 +6,9 @@
 
 **Cause.** Metros were compared by name alone.
 
-**Fix.** From cluster version 3, metros that share a word and whose verifiers are all within 80 km of each other are listed as one. **Open:** nearby names with nothing in common, such as "Denver" and "Aurora", still count apart. Position alone would end that, but every trial and drill on one machine lists its metros within 12 km, because the survey refuses any that are further apart than their round trips allow. Those would first need a setting that verdicts sign.
+**Fix.** From cluster version 3, metros that share a word and whose verifiers are all within 80 km of each other are listed as one. So are such metros with no word in common, like "Denver" and "Aurora", if two of their verifiers are within 25 km.
+That leaves out verifiers on loopback addresses. A trial on one machine must list its metros close together, or the survey would refuse them, and no prover elsewhere can reach it.
 
 **Cost.** A fleet that had three metros only by their names gets `no_coverage` after `upgrade finish`.
 
-**Test.** `TestNearbyMetrosThatShareAWordAreOne`, and for the open part `TestKnownSuburbsCountAsMetros`.
+**Test.** `TestNearbyMetrosThatShareAWordAreOne` and `TestSuburbsAreOneMetroWhateverTheirNames`.

@@ -1,7 +1,10 @@
 package enrol
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"net"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,10 +21,13 @@ import (
 // its metro as it was typed, and its listing has the spelling that is usual among the descriptions.
 
 // joinedMetros begins only once no coordinator of release 0.6.0 is left, which would spell the listings back again and again.
-var joinedMetros = version.Since(version.V3, "one metro for nearby verifiers whose metros share a word")
+var joinedMetros = version.Since(version.V3, "one metro for nearby verifiers, whatever its names")
 
 // metroKm is the most that a metro is across, as the planner draws them.
 const metroKm = 80
+
+// suburbKm is how near two metros must come to be one by position alone. Baltimore and Washington stay two.
+const suburbKm = 25
 
 // A metroBook gives each metro the name that its listings have.
 type metroBook struct {
@@ -39,31 +45,69 @@ func (b metroBook) Of(typed string) string {
 	return name
 }
 
-// joinNearby makes one metro of two that share a word and fit in one, as "Denver" and "Denver, CO" do. Names with nothing
-// in common are left to the operator, whose trial on one machine must list several at one place.
+// A namedMetro is the verifiers that have one spelling.
+type namedMetro struct {
+	name      string
+	words     []string // as spelling keys
+	positions []geo.Point
+	// sited leaves out those on loopback addresses. No other machine's prover can reach them, and a trial on one machine
+	// must list three metros at one place.
+	sited []geo.Point
+}
+
+// joinNearby makes one metro of two that fit in one, if they share a word, as "Denver" and "Denver, CO" do, or one is the
+// other's suburb.
 func (b metroBook) joinNearby(verifiers []api.NodeSpec) {
-	positions := map[string][]geo.Point{}
+	byName := map[string]*namedMetro{}
 	for _, v := range verifiers {
 		name := b.spellings.Of(v.Metro)
-		positions[name] = append(positions[name], geo.Point(v.Position))
+		if byName[name] == nil {
+			byName[name] = &namedMetro{name: name, words: wordsOf(name)}
+		}
+		m := byName[name]
+		m.positions = append(m.positions, geo.Point(v.Position))
+		if host, _, _ := net.SplitHostPort(v.Address); !isLoopback(host) {
+			m.sited = append(m.sited, geo.Point(v.Position))
+		}
 	}
-	withWord := map[string][]string{}
-	for name := range positions {
-		for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
-			key := spelling.Key(word)
-			for _, other := range withWord[key] {
-				if fitInOneMetro(positions[name], positions[other]) {
-					b.join(b.Of(name), b.Of(other))
-				}
+	// In the order of latitude, a metro need be compared only with the next few.
+	metros := slices.SortedFunc(maps.Values(byName), func(m, other *namedMetro) int { return cmp.Compare(m.kmNorth(), other.kmNorth()) })
+	for i, m := range metros {
+		for _, other := range metros[i+1:] {
+			if other.kmNorth()-m.kmNorth() > metroKm {
+				break
 			}
-			withWord[key] = append(withWord[key], name)
+			if fitInOneMetro(m.positions, other.positions) && (m.sharesAWord(other) || m.adjoins(other)) {
+				b.join(b.Of(m.name), b.Of(other.name))
+			}
 		}
 	}
 }
 
+func wordsOf(name string) (keys []string) {
+	for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
+		keys = append(keys, spelling.Key(word))
+	}
+	return keys
+}
+
+func (m *namedMetro) kmNorth() float64 { return m.positions[0].Lat * geo.KmPerDegree }
+
+func (m *namedMetro) sharesAWord(other *namedMetro) bool {
+	return slices.ContainsFunc(m.words, func(word string) bool { return slices.Contains(other.words, word) })
+}
+
+func (m *namedMetro) adjoins(other *namedMetro) bool {
+	return anyPair(m.sited, other.sited, func(km float64) bool { return km <= suburbKm })
+}
+
 func fitInOneMetro(some, others []geo.Point) bool {
-	return !slices.ContainsFunc(some, func(p geo.Point) bool {
-		return slices.ContainsFunc(others, func(q geo.Point) bool { return geo.DistanceKm(p, q) > metroKm })
+	return !anyPair(some, others, func(km float64) bool { return km > metroKm })
+}
+
+func anyPair(some, others []geo.Point, apart func(km float64) bool) bool {
+	return slices.ContainsFunc(some, func(p geo.Point) bool {
+		return slices.ContainsFunc(others, func(q geo.Point) bool { return apart(geo.DistanceKm(p, q)) })
 	})
 }
 

@@ -18,7 +18,8 @@ func TestAMetroIsListedInOneSpelling(t *testing.T) {
 	c, settings := catalog.New(catalogtest.New()), &catalog.Settings{Lab: true}
 	var nodes []Node
 	for i, metro := range []string{"DENVER", "Denver", "Denver", "Omaha", "denver"} {
-		nodes = append(nodes, Node{Spec: api.NodeSpec{Name: fmt.Sprint("v", i), Role: "verifier", Metro: metro}, PublicKey: make([]byte, 32)})
+		spec := api.NodeSpec{Name: fmt.Sprint("v", i), Role: "verifier", Metro: metro, Position: api.Point{Lat: float64(i)}}
+		nodes = append(nodes, Node{Spec: spec, PublicKey: make([]byte, 32)})
 	}
 	require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
 		putFounders(tx, nodes[:4], settings)
@@ -64,4 +65,15 @@ func TestNearbyMetrosThatShareAWordAreOne(t *testing.T) {
 	fleet := map[string]float64{"Denver": 0, "Denver, CO": 6, "Greater DENVER": 12, "Pueblo, CO": 170}
 	require.Equal(t, []string{"Denver", "Pueblo, CO"}, listedMetros(t, version.V3, fleet))
 	require.Len(t, listedMetros(t, version.V2, fleet), 4)
+}
+
+func TestSuburbsAreOneMetroWhateverTheirNames(t *testing.T) {
+	fleet := map[string]float64{"Denver": 0, "Aurora": 6, "Englewood": 12, "Longmont": 50}
+	require.Equal(t, []string{"Aurora", "Longmont"}, listedMetros(t, version.V3, fleet))
+}
+
+func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
+	book := usualMetros(catalog.New(catalogtest.New()).Snapshot())
+	book.joinNearby([]api.NodeSpec{{Metro: "A", Address: "127.0.7.21:7402"}, {Metro: "B", Address: "localhost:7402"}, {Metro: "C", Address: "[::1]:7402"}})
+	require.Empty(t, book.joined)
 }

@@ -79,13 +79,15 @@ func CheckApart(a, b api.NodeSpec) error {
 		same := func(other string) bool {
 			return strings.EqualFold(host, other) || ip != nil && ip.Equal(net.ParseIP(other))
 		}
-		if host != "localhost" && !ip.IsLoopback() && slices.ContainsFunc(publicHosts(b), same) {
+		if !isLoopback(host) && slices.ContainsFunc(publicHosts(b), same) {
 			return api.Refuse(api.CodeBadRequest, "%s %s and %s %s would both hold a certificate for %s: give each its own host name",
 				a.Role, a.Name, b.Role, b.Name, host)
 		}
 	}
 	return nil
 }
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func faultOf(spec api.NodeSpec) string {
 	role, err := identity.ParseRole(spec.Role)
