@@ -2418,6 +2418,9 @@ components:
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         iat: {type: integer, format: int64}
         within: {$ref: '#/components/schemas/Circle'}
+        timed_in:
+          description: 'A still earlier verdict that timing had placed more closely, from rule 4 on. `within` is then that one''s, grown at 1,200 km/h until `iat`.'
+          $ref: '#/components/schemas/ChallengeID'
         device:
           description: 'Its device''s position and accuracy, unless that was stale or contradicted.'
           $ref: '#/components/schemas/Circle'

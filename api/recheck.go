@@ -55,6 +55,9 @@ type Origin struct {
 	// IssuedAt is that verdict's "iat", and Within its own.
 	IssuedAt int64   `json:"iat"`
 	Within   *Circle `json:"within,omitzero"`
+	// TimedIn, if set, is the challenge of a still earlier verdict that timing had placed more closely. Within is then that
+	// one's, grown at TravelKmh until IssuedAt. It needs DatedRule.
+	TimedIn string `json:"timed_in,omitzero"`
 	// Device is its device's position and accuracy, unless that was stale or contradicted.
 	Device *Circle `json:"device,omitzero"`
 	// DeviceAgeSeconds is that device's AgeSeconds, under DatedRule.

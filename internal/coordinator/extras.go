@@ -41,12 +41,13 @@ func (c *Coordinator) extrasOf(a *admitted, form sig.Form) (extras challenge.Ext
 			extras.DeviceFlags |= 1 << slices.Index(challenge.DeviceFlags, flag)
 		}
 	}
+	dated := challenge.DatedFeature.On(snapshot.Version())
 	if a.Previous != "" {
-		if extras.Origin, err = c.originOf(a); err != nil {
+		if extras.Origin, err = c.originOf(a, dated); err != nil {
 			return extras, err
 		}
 	}
-	if challenge.DatedFeature.On(snapshot.Version()) {
+	if dated {
 		extras.Dated = extras.Origin != nil || extras.MeasuredMs != 0
 	} else if extras.Origin != nil {
 		extras.Origin.DeviceAgeSeconds = 0
@@ -58,7 +59,7 @@ func (c *Coordinator) extrasOf(a *admitted, form sig.Form) (extras challenge.Ext
 }
 
 // originOf checks the previous verdict, although it can only add a doubt, since that doubt is signed and kept against the subject.
-func (c *Coordinator) originOf(a *admitted) (*api.Origin, error) {
+func (c *Coordinator) originOf(a *admitted, dated bool) (*api.Origin, error) {
 	previous, err := signed.Open[api.Claims](a.Previous, c.Keys.JWKS().Keys, api.VerdictType)
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadPrevious, "previous is not a verdict that the service signed: %.200v", err)
@@ -66,5 +67,10 @@ func (c *Coordinator) originOf(a *admitted) (*api.Origin, error) {
 	if previous.Tenant != a.tenant || previous.Subject != a.Subject {
 		return nil, api.Refuse(api.CodeBadPrevious, "previous is a verdict of another tenant or subject")
 	}
-	return decision.OriginOf(previous, a.now.Ms/1000), nil
+	from := decision.OriginOf(previous, a.now.Ms/1000)
+	if from != nil && from.TimedIn != "" && !dated { // The older form has room for only one verdict's places.
+		from.TimedIn = ""
+		from.Within = previous.Within
+	}
+	return from, nil
 }

@@ -6,8 +6,10 @@
 
 **Cause.** `narrows` lets a later device stand for an earlier timed circle, and a CONFIRMED overrules a device.
 
-**Fix.** A check with no bound now gives no origin, which ends that case. **Open:** a slow check in the middle still does it. To let only timing replace timing would keep a fibre's origin for hours on a phone, and hide the device's jumps meanwhile, on which `near` rests. An origin needs two places from two verdicts, which is a new format.
+**Fix.** A check with no bound now gives no origin, which ends that case. From cluster version 3, after a slow check, the origin has the new device and the earlier timed circle, grown at the speed limit, for as long as that is the smaller one.
 
-**Cost.** The verdicts that lose the doubt are `confirmed` with it or without.
+**Wrong guess.** The first draft did not say whose circle that was. A key that is held to one region could then have read a place in another. `timed_in` now names it.
 
-**Test.** `TestAPositionThatTimingDoesNotBearOutIsNoOrigin`, and for the open part `TestKnownAFakedDeviceStandsInForEarlierTiming`.
+**Cost.** A verdict with `travel` has one more byte, or 49 with `timed_in`.
+
+**Test.** `TestAPositionThatTimingDoesNotBearOutIsNoOrigin` and `TestAFakedDeviceDoesNotStandInForEarlierTiming`.

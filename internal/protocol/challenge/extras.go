@@ -29,7 +29,7 @@ type Extras struct {
 	DeviceFlags uint64
 	// Origin comes from the ask's previous verdict.
 	Origin *api.Origin
-	// Dated says that the verdict is judged by api.DatedRule. Without it, the origin's DeviceAgeSeconds must be zero.
+	// Dated says that the verdict is judged by api.DatedRule. Without it, the origin's DeviceAgeSeconds and TimedIn must be zero.
 	Dated bool
 	// KeyForm says how to read the subject's key.
 	KeyForm sig.Form
@@ -80,6 +80,7 @@ func (e *Extras) encodeExtras() []byte {
 		b = appendCircle(appendCircle(b, from.Within), from.Device)
 		if e.Dated {
 			b = append(b, byte(from.DeviceAgeSeconds+api.MaxDeviceAgeSeconds))
+			b = codec.AppendBytes(b, from.TimedIn)
 		}
 	}
 	if has&hasKeyForm != 0 {
@@ -110,6 +111,7 @@ func (e *Extras) decodeExtras(block []byte) error {
 		e.Origin = &api.Origin{Challenge: string(r.Bytes()), IssuedAt: int64(r.Uvarint()), Within: readCircle(&r), Device: readCircle(&r)}
 		if e.Dated {
 			e.Origin.DeviceAgeSeconds = int64(r.Below(2*api.MaxDeviceAgeSeconds+1) - api.MaxDeviceAgeSeconds)
+			e.Origin.TimedIn = string(r.Bytes())
 		}
 	}
 	if has&hasKeyForm != 0 {

@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -27,7 +28,11 @@ func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 		if earlier.Impossible || previous.Decision == api.DecisionNeither {
 			scale = 1
 		}
-		if !narrows(&from, &earlier.From, scale) && !overrules(previous, &earlier.From) {
+		switch {
+		case overrules(previous, &earlier.From):
+		case narrows(&from, &earlier.From, scale):
+			keepTighterTiming(&from, &earlier.From)
+		default:
 			from = withoutFalseDevice(earlier.From)
 		}
 	}
@@ -37,10 +42,25 @@ func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 	return &from
 }
 
+// keepTighterTiming gives the later origin the earlier one's timed circle, as it has grown since, if that is the smaller.
+// A CONFIRMED overrules a device, so a device alone must not stand for what timing has ruled out.
+func keepTighterTiming(later, earlier *api.Origin) {
+	if earlier.Within == nil {
+		return
+	}
+	const metresPerKm = 1000
+	seconds := max(later.IssuedAt-earlier.IssuedAt, earlier.IssuedAt-later.IssuedAt)
+	grown := &api.Circle{Centre: earlier.Within.Centre, RadiusKm: math.Ceil(metresPerKm*(earlier.Within.RadiusKm+reachKm(seconds))) / metresPerKm}
+	if later.Within == nil || grown.RadiusKm < later.Within.RadiusKm {
+		later.Within = grown
+		later.TimedIn = cmp.Or(earlier.TimedIn, earlier.Challenge)
+	}
+}
+
 // withoutFalseDevice drops a device that its own check's timing does not bear out, which release 0.6.0 may have kept.
 func withoutFalseDevice(from api.Origin) api.Origin {
 	if from.Device != nil && !bearsOut(from.Within, from.Device) {
-		return api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt, Within: from.Within}
+		return api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt, Within: from.Within, TimedIn: from.TimedIn}
 	}
 	return from
 }

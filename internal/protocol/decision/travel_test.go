@@ -64,6 +64,13 @@ func TestAProofOutranksADevicesEarlierWordButNotAnotherProof(t *testing.T) {
 	assert.Equal(t, doubted, doubtsOf(proves(0, newark), proves(1, denver), proves(2, denver)))
 }
 
+func TestAFakedDeviceDoesNotStandInForEarlierTiming(t *testing.T) {
+	assert.Equal(t, []api.Doubt{"", "", "", api.DoubtImpossibleTravel, api.DoubtImpossibleTravel, ""},
+		doubtsOf(proves(0, newark), says(1, newark, 5), says(2, newark, 5), proves(3, denver), proves(4, denver), proves(flight, denver)))
+	assert.Equal(t, []api.Doubt{"", "", api.DoubtImpossibleTravel},
+		doubtsOf(proves(0, denver), north(3600, 0, 0.02), north(3601, 100, 0.02)), "the earlier timing hides no jump of the device")
+}
+
 func TestRefusedChecksCannotWalkTheOriginAway(t *testing.T) {
 	steps, p := []step{says(0, denver, 100)}, denver
 	for range 20 {

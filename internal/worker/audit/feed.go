@@ -215,9 +215,16 @@ func (s *service) findInFeed(r *web.Request) (any, error) {
 	return found, nil
 }
 
-// mayReadOrigin refuses unless the origin is a verdict of the key's regions. Nothing can be left out of a token or a record.
+// mayReadOrigin refuses unless the origin comes from verdicts of the key's regions. Nothing can be left out of a token or a record.
 func (s *service) mayReadOrigin(r *web.Request, from *api.Origin) error {
-	id, err := wire.ParseChallengeID(from.Challenge)
+	if err := s.mayReadPlace(r, from.Challenge); err != nil || from.TimedIn == "" {
+		return err
+	}
+	return s.mayReadPlace(r, from.TimedIn)
+}
+
+func (s *service) mayReadPlace(r *web.Request, challenge string) error {
+	id, err := wire.ParseChallengeID(challenge)
 	if err != nil {
 		return err
 	}

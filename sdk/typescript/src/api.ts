@@ -95,7 +95,7 @@ export interface ZoneFinding {
 /** Compares a verdict with its ask's `previous`. */
 export interface Travel {
   /** Where that put the subject. If that says less than its own `from` did, this is its own `from`. */
-  from: { challenge: string; iat: number; within?: Circle; device?: Circle; device_age_seconds?: number };
+  from: { challenge: string; iat: number; within?: Circle; timed_in?: string; device?: Circle; device_age_seconds?: number };
   /** The least distance between the two, and the most time that can have passed. */
   km: number;
   seconds: number;
