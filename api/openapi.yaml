@@ -1682,6 +1682,10 @@ paths:
             Says that the caller has weighed the regions' confirmed shares itself, so their areas are not weighed. It names the verifiers that were
             draining then, with commas between, and may be empty. The drain is refused if another has been drained since.
           schema: {type: string}
+        - name: lease_seconds
+          in: query
+          description: From cluster version 3, ends the drain after so long. It does not shorten a drain that has no lease. A drain with none replaces a lease.
+          schema: {type: integer, minimum: 0, maximum: 2147483647}
       responses:
         '200':
           description: OK
@@ -1701,6 +1705,10 @@ paths:
       security: [{apiKey: [drain]}]
       parameters:
         - $ref: '#/components/parameters/node'
+        - name: only_leases
+          in: query
+          description: From cluster version 3, leaves any drain that has no lease.
+          schema: {type: boolean}
       responses:
         '200':
           description: OK

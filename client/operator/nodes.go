@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"regioncheck/api"
 )
@@ -86,6 +87,29 @@ func (c *Client) Drain(ctx context.Context, force bool, verifiers ...string) (ap
 func (c *Client) DrainWeighed(ctx context.Context, without []string, verifiers ...string) (api.Impact, error) {
 	query := url.Values{"node": verifiers, "weighed_without": {strings.Join(without, ",")}}
 	return answer[api.Impact](ctx, c, http.MethodPost, "/v1/drain?"+query.Encode(), nil)
+}
+
+// A DrainLease is a drain that ends by itself, from cluster version 3 on.
+type DrainLease struct {
+	Verifiers []string
+	For       time.Duration
+	// Weighed and Without are as in DrainWeighed.
+	Weighed bool
+	Without []string
+}
+
+// LeaseDrain is Drain for a caller that may die before it can undrain.
+func (c *Client) LeaseDrain(ctx context.Context, lease DrainLease) (api.Impact, error) {
+	query := url.Values{"node": lease.Verifiers, "lease_seconds": {strconv.Itoa(max(1, int(lease.For.Seconds())))}}
+	if lease.Weighed {
+		query.Set("weighed_without", strings.Join(lease.Without, ","))
+	}
+	return answer[api.Impact](ctx, c, http.MethodPost, "/v1/drain?"+query.Encode(), nil)
+}
+
+// EndDrainLeases is Undrain, but leaves any drain that somebody has made with no lease.
+func (c *Client) EndDrainLeases(ctx context.Context, verifiers ...string) error {
+	return c.Do(ctx, http.MethodPost, "/v1/undrain?"+url.Values{"node": verifiers, "only_leases": {"true"}}.Encode(), nil, nil)
 }
 
 // Undrain lets new challenges name the verifiers again, and returns their names.

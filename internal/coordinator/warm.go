@@ -41,6 +41,9 @@ func (c *Coordinator) KeepWarm(ctx context.Context) {
 		if err := enrol.RespellMetros(ctx, c.Catalog); err != nil {
 			slog.Warn("cannot give each metro one spelling", "error", err)
 		}
+		if err := enrol.EndLapsedDrains(ctx, c.Catalog, time.UnixMilli(c.Ledger.Now().Ms)); err != nil {
+			slog.Warn("cannot end the drains of a roll that has stopped", "error", err)
+		}
 		if err := c.Catalog.JoinZones(ctx); err != nil {
 			slog.Warn("cannot join tenants' exclusion zones with the shared ones", "error", err)
 		}

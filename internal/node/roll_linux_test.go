@@ -92,6 +92,37 @@ func TestARollLeavesAnotherOperatorsDrainAlone(t *testing.T) {
 	})
 }
 
+func TestADrainDuringAWaveOutlastsTheRoll(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		walk := c.walk(func(name string) error {
+			c.must("verifiers", "drain", "--force", name)
+			return errors.New("the machine is being repaired")
+		})
+		assert.ErrorContains(t, walk.Roll(t.Context(), roll.Wave{Verifiers: []string{"v1"}}), "being repaired")
+		time.Sleep(10 * walk.Timeout)
+		assert.Equal(t, []string{"v1"}, decoded[api.Status](c, "status").Draining())
+	})
+}
+
+func TestTheDrainOfARollThatIsKilledEndsByItself(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c, killed, over := start(t, 1, 1, 5), make(chan struct{}), make(chan error)
+		walk := c.walk(func(string) error { // From here on it does no more than a dead process would.
+			close(killed)
+			return <-over
+		})
+		go func() { over <- walk.Roll(t.Context(), roll.Wave{Verifiers: []string{"v1"}}) }()
+		<-killed
+		time.Sleep(walk.Timeout)
+		assert.Equal(t, []string{"v1"}, decoded[api.Status](c, "status").Draining(), "it may still be restarting")
+		time.Sleep(9 * walk.Timeout)
+		assert.Empty(t, decoded[api.Status](c, "status").Draining())
+		over <- nil
+		<-over
+	})
+}
+
 func TestWaitingForASpare(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		c := start(t, 1, 1, 4)

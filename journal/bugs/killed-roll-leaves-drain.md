@@ -1,13 +1,14 @@
-# A roll that is killed leaves its wave drained
-
-**Open.**
+# A roll that was killed left its wave drained
 
 **Found by** the tester of the operator's tools, a model, which showed it for a hang-up at 217042ec and named the wider case.
 
-**How it shows.** `verifiers roll` is killed, or loses its network, during a wave. The wave stays drained until `verifiers undrain`. `status` lists it as draining, and exits with 0.
+**How it showed.** `verifiers roll` is killed, or loses its network, during a wave. The wave stays drained until `verifiers undrain`. `status` lists it as draining, and exits with 0.
 
 **Cause.** What to undrain is known only to the running command.
 
-**What is left to try.** No fix has been tried. Give a roll's drain an owner and an end in the catalog.
+**Fix.** From cluster version 3, a roll's drain is a lease in the catalog, which the coordinators end a minute after the wave's `--timeout`. A roll undoes only leases, and an operator's drain replaces one.
+So a roll also no longer undoes a drain that somebody made during the wave, which a reviewer had found.
 
-**Test.** `TestKnownARollThatIsKilledLeavesItsWaveDrained` in `internal/node` is expected to fail.
+**Cost.** A verifier that a killed roll left down is reported as down once the lease ends.
+
+**Tests.** `TestTheDrainOfARollThatIsKilledEndsByItself` and `TestADrainDuringAWaveOutlastsTheRoll` in `internal/node`.

@@ -27,7 +27,8 @@ const (
 // The service has the last word on every drain, since it knows tenants' own regions and what has failed since the plan
 // was made. A wave that it refuses is halved.
 //
-// However a walk ends, it undrains what it drained. A verifier that did not come back is then down, and alerts say so.
+// However a walk ends, it undrains what it drained, and if it is killed the service does.
+// A verifier that did not come back is then down, and alerts say so.
 type Walk struct {
 	// Cells are the clusters that use the verifiers. Each is asked only about its own.
 	Cells   []*operator.Client
@@ -137,13 +138,16 @@ func (w *Walk) rollTogether(ctx context.Context, wave Wave, shares []share) erro
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
 	for _, s := range shares {
-		if err := await(ctx, s.cell, s.Wave, "back in service", func(v api.VerifierStatus) bool { return v.InService }); err != nil {
+		if err := await(ctx, s.cell, s.Wave, "back in service", isReleased); err != nil {
 			return err
 		}
 	}
 	w.Restarted = append(w.Restarted, wave.Verifiers...)
 	return nil
 }
+
+// isReleased reports whether a verifier is in service, or has been drained by somebody else during its wave.
+func isReleased(v api.VerifierStatus) bool { return v.InService || v.Up && v.Draining }
 
 // undrainAll outlasts ctx. It asks all cells at once, so that one which does not answer costs the others nothing.
 func undrainAll(ctx context.Context, shares []share) error {
@@ -156,7 +160,7 @@ func undrainAll(ctx context.Context, shares []share) error {
 
 // undrain skips verifiers that have been removed meanwhile, for one of which the service refuses a whole request.
 func undrain(ctx context.Context, cell *operator.Client, verifiers []string) error {
-	_, err := cell.Undrain(ctx, verifiers...)
+	err := cell.EndDrainLeases(ctx, verifiers...)
 	problem, refused := errors.AsType[*api.Problem](err)
 	switch half := len(verifiers) / 2; {
 	case err == nil:
@@ -172,7 +176,7 @@ func undrain(ctx context.Context, cell *operator.Client, verifiers []string) err
 
 func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) error {
 	for _, s := range shares {
-		if err := drain(ctx, s.cell, s.Wave); err != nil {
+		if err := w.drain(ctx, s); err != nil {
 			return err
 		}
 	}
@@ -204,15 +208,17 @@ func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) e
 	return nil
 }
 
-func drain(ctx context.Context, cell *operator.Client, wave Wave) error {
-	if !wave.unavoidable() {
-		_, err := cell.Drain(ctx, false, wave.Verifiers...)
-		return err
+// drain takes a lease that outlasts the wave, and the calls between its steps.
+func (w *Walk) drain(ctx context.Context, s share) error {
+	lease := operator.DrainLease{Verifiers: s.Verifiers, For: api.ChallengeLife + w.Timeout + undoTimeout, Weighed: s.unavoidable()}
+	if lease.Weighed {
+		status, err := s.cell.Status(ctx)
+		if err != nil {
+			return err
+		}
+		lease.Without = status.Draining()
 	}
-	status, err := cell.Status(ctx)
-	if err == nil {
-		_, err = cell.DrainWeighed(ctx, status.Draining(), wave.Verifiers...)
-	}
+	_, err := s.cell.LeaseDrain(ctx, lease)
 	return err
 }
 

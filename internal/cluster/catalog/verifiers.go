@@ -51,6 +51,8 @@ type Verifier struct {
 	Note string `json:"note,omitzero"`
 	// Draining keeps it out of new challenges. Its reports still count.
 	Draining bool `json:"draining,omitzero"`
+	// DrainEnds is set if the drain is a roll's, and ends by itself.
+	DrainEnds time.Time `json:"drain_ends,omitzero"`
 	// DoubtedUntil is when its position was last put in doubt, or cleared of that. Its reports for earlier challenges stay void.
 	DoubtedUntil time.Time `json:"doubted_until,omitzero"`
 }

@@ -3,8 +3,11 @@ package admin
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -32,6 +35,10 @@ func (s *service) drain(r *web.Request) (any, error) {
 	if forced(r) && !r.Allows(api.ScopeAdmin) {
 		return nil, api.Refuse(api.CodeForbidden, "only an admin key can force a drain")
 	}
+	lease, err := leaseOf(r)
+	if err != nil {
+		return nil, err
+	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		takeTurn(tx)
 		view, impact, err := s.impactOfNamed(r)
@@ -43,8 +50,17 @@ func (s *service) drain(r *web.Request) (any, error) {
 				return nil, err
 			}
 		}
-		return impact, setDraining(tx, impact.Nodes, true)
+		return impact, enrol.Drain(tx, impact.Nodes, lease)
 	})
+}
+
+// leaseOf returns how long a drain is to last, or 0 if it has no end.
+func leaseOf(r *web.Request) (time.Duration, error) {
+	seconds, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("lease_seconds"), "0"), 10, 31)
+	if err != nil {
+		return 0, api.Refuse(api.CodeBadRequest, "lease_seconds must be a whole number from 0 to %d", math.MaxInt32)
+	}
+	return time.Duration(seconds) * time.Second, nil
 }
 
 // checkShares refuses a drain that costs a region much of its area, unless the caller has weighed the shares itself,
@@ -71,27 +87,8 @@ func (s *service) undrain(r *web.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		return names, setDraining(tx, names, false)
+		return names, enrol.Undrain(tx, names, r.URL.Query().Get("only_leases") == "true")
 	})
-}
-
-func setDraining(tx *catalog.Tx, names []string, draining bool) error {
-	for _, name := range names {
-		verifier, ok := catalog.Verifiers.Read(tx, name)
-		if !ok {
-			return api.Refuse(api.CodeBadRequest, "%s is not a verifier", name)
-		}
-		if verifier.Draining == draining {
-			continue
-		}
-		verifier.Draining = draining
-		tx.Describe("drained or undrained the verifiers %s", strings.Join(names, ", "))
-		catalog.Verifiers.Put(tx, name, verifier)
-		node, _ := enrol.Nodes.Read(tx, name)
-		node.DrainedAt = tx.Now()
-		enrol.Nodes.Put(tx, name, node)
-	}
-	return nil
 }
 
 // resurvey puts a verifier back on probation, which is the only way out of being set aside.

@@ -7,6 +7,7 @@ import (
 
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/cluster/enrol"
 )
 
 func TestARecoveryLeavesAVerifierDrainedOnlyIfItLastWas(t *testing.T) {
@@ -19,7 +20,12 @@ func TestARecoveryLeavesAVerifierDrainedOnlyIfItLastWas(t *testing.T) {
 		return nil
 	}
 	drain := func(draining bool) {
-		require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error { return setDraining(tx, []string{"v1"}, draining) }))
+		require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
+			if draining {
+				return enrol.Drain(tx, []string{"v1"}, 0)
+			}
+			return enrol.Undrain(tx, []string{"v1"}, false)
+		}))
 	}
 	draining := func() bool {
 		snapshot, err := c.Sync(t.Context())
