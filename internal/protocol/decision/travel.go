@@ -74,7 +74,6 @@ type place struct {
 }
 
 func (p place) earliest() int64 { return p.issuedAt - max(p.ageSeconds, 0) }
-func (p place) latest() int64   { return p.issuedAt - min(p.ageSeconds, 0) }
 
 func placesOf(o *api.Origin) [2]place {
 	return [2]place{{o.Within, o.IssuedAt, 0}, {o.Device, o.IssuedAt, o.DeviceAgeSeconds}}
@@ -130,19 +129,17 @@ func TravelOf(from *api.Origin, to *api.Finding, issuedAt int64) *api.Travel {
 	return travel
 }
 
+// devicePlace gives the later device no time for its date, or a refused position could pass with another.
 func devicePlace(f *api.Finding, issuedAt int64) place {
-	switch {
-	case f.Rule < api.DatedRule, f.Device == nil:
-		return place{circleOf(f.Device), issuedAt, 0}
-	case isStale(f.Device):
+	if f.Rule >= api.DatedRule && f.Device != nil && isStale(f.Device) {
 		return place{}
 	}
-	return place{circleOf(f.Device), issuedAt, f.Device.AgeSeconds}
+	return place{circleOf(f.Device), issuedAt, 0}
 }
 
 // secondsBetween allows for the later of two checks being measured at the very end of its challenge's life.
 func secondsBetween(a, b place) int64 {
-	return max(b.latest()-a.earliest(), a.latest()-b.earliest()) + 1 + int64(api.ChallengeLife/time.Second)
+	return max(b.issuedAt-a.earliest(), a.issuedAt-b.earliest()) + 1 + int64(api.ChallengeLife/time.Second)
 }
 
 func kmApart(a, b *api.Circle) float64 {

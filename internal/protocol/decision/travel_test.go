@@ -159,3 +159,11 @@ func TestFalseDatesGiveTheirSlackOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestANewDateClearsNoDoubt(t *testing.T) {
+	for _, ageSeconds := range []int64{-110, 110} {
+		assert.Equal(t, []api.Doubt{"", api.DoubtImpossibleTravel, api.DoubtImpossibleTravel},
+			doubtsOf(dated(0, 0, 0), dated(0, 20, 0), dated(1, 20, ageSeconds)), ageSeconds)
+	}
+	assert.Equal(t, []api.Doubt{"", ""}, doubtsOf(dated(0, 0, 110), dated(1, 20, 0)), "an origin that was cached allows more time")
+}
