@@ -109,7 +109,7 @@ func (e *engine) status(a *account) beat.Status {
 		Run: a.run, PassKey: a.passKey, Key: a.signer.Public(),
 		Clock: e.now, StalledUntil: e.watch.stalledUntil,
 		Busy: e.load.steadyBusy(a.share), Exchanges: a.begun, Refused: a.refused,
-		Stopping: a.stopping, Unstamped: e.counts.stamps.missing,
+		Stopping: a.stopping, Unstamped: e.counts.stamps.missing(e.unfiltered),
 	}
 	a.beatInterval = status.Interval()
 	a.resting = e.now >= a.awakeUntil

@@ -55,6 +55,8 @@ type engine struct {
 	mostWorking, mostIdle, mostKept  int
 	idleLife, keptLife, longestQueue time.Duration
 	connections                      websocket.Counts
+	// unfiltered says that the kernel refuses the filter of stamp.Stream.DropBareAcks.
+	unfiltered bool
 	// wake asks for one call of tick, in place of any that was asked for before.
 	wake func(after time.Duration)
 	// untold is set after a stall, until a beat has been made for every account.

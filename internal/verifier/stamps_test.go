@@ -40,6 +40,18 @@ func TestMissingStampsAreToldOf(t *testing.T) {
 	}
 }
 
+func TestBrowsersThatLoseTheirStampsToARefusedFilterAreToldOf(t *testing.T) {
+	for _, unfiltered := range []bool{true, false} {
+		r := newRig(t)
+		r.engine.unfiltered = unfiltered
+		for range stampsMemory {
+			r.engine.counts.stamps.add(true, false, false)
+			r.engine.counts.stamps.add(false, true, true)
+		}
+		assert.Equal(t, unfiltered, r.status().Unstamped)
+	}
+}
+
 // steps is a clock that moves in steps of that length.
 func steps(tick time.Duration) stamp.Clock {
 	var now time.Duration

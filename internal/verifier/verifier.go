@@ -77,6 +77,11 @@ func New(cfg Config) (*Verifier, error) {
 	}
 	v.engine = newEngine(cfg.Slowdown, len(v.port.Devices), stamp.Default.Clock(), v.alarm.Set)
 	v.engine.checkTick = v.checkTick
+	v.engine.unfiltered = v.browsers != nil && stamp.RefusesStreamFilters()
+	if v.engine.unfiltered {
+		cfg.Log.Warn("this kernel allows TCP socket filters only with CAP_NET_ADMIN, so some browsers' round trips get no stamps, " +
+			"and are longer under load: see docs/time.md")
+	}
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(prometheus.CollectorFunc(v.engine.collect))
 	}

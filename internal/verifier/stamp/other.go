@@ -29,3 +29,9 @@ func (*Alarm) Close() error { return errNotLinux }
 
 // Listen fails.
 func Listen(_ string, _, _ int) (*Port, error) { return nil, errNotLinux }
+
+// RefusesStreamFilters returns true.
+func RefusesStreamFilters() bool { return true }
+
+// InspectHost fails.
+func InspectHost() (string, error) { return "", errNotLinux }

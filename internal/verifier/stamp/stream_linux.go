@@ -143,8 +143,22 @@ var bareAcks = []unix.SockFilter{
 func (c *Stream) DropBareAcks() {
 	if !c.filtered {
 		c.filtered = true
-		_ = unix.SetsockoptSockFprog(c.FD, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(bareAcks)), Filter: &bareAcks[0]})
+		_ = dropBareAcks(c.FD)
 	}
+}
+
+func dropBareAcks(fd int) error {
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(bareAcks)), Filter: &bareAcks[0]})
+}
+
+// RefusesStreamFilters reports whether DropBareAcks does nothing, as on newer kernels without CAP_NET_ADMIN.
+func RefusesStreamFilters() bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return true
+	}
+	defer unix.Close(fd)
+	return dropBareAcks(fd) != nil
 }
 
 // Write fails unless the kernel takes everything at once.
