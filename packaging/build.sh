@@ -23,7 +23,9 @@ cp packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/regioncheck.conf"
 
 # unit ROLE OPS_PORT [DATA_FOLDER [FLAG]]
 unit() {
-	sed -e "s|@FOLDERS@|regioncheck-$1${3:+ $3}|" \
+	before=/@BEFORE@/d
+	if [ "$1" = verifier ]; then before="s|@BEFORE@|ExecStartPre=-+/usr/bin/regioncheck inspect-host|"; fi
+	sed -e "$before" -e "s|@FOLDERS@|regioncheck-$1${3:+ $3}|" \
 		-e "s|@FLAGS@|--credentials /var/lib/regioncheck-$1${3:+ --data /var/lib/$3}${4:+ $4}|" \
 		-e "s|@OPS_PORT@|$2|" -e "s|@ROLE@|$1|g" \
 		packaging/systemd/regioncheck.service.in >"$units/regioncheck-$1.service"

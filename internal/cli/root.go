@@ -86,6 +86,7 @@ Exit codes:
 		coordinatorCommand(),
 		ledgerCommand(),
 		workerCommand(),
+		inspectHostCommand(),
 		parseUploadCommand(),
 	)
 	readDecimal(root)

@@ -6,11 +6,12 @@
 
 **Cause.** Only kinds of interface were checked.
 
-**Fix.** With an ingress or clsact qdisc, or `seg6_enabled`, the verifier reads the clock. IPsec policy and eBPF without a qdisc need privileges to see, and remain open.
+**Fix.** With an ingress or clsact qdisc, or `seg6_enabled`, the verifier reads the clock. IPsec policy and eBPF without a qdisc need privileges to see, as nfqueue does.
+So the verifier's unit first runs `inspect-host` as root, which leaves a file in `/run` if it finds one.
 
 **Cost.** Discs on such hosts are about a quarter larger.
 
-**Test.** Two cases in `.ci/stamps`.
+**Test.** Three cases in `.ci/stamps`.
 
 ## What is left, and why
 
@@ -18,7 +19,7 @@ An eBPF program that is attached by `tcx` has no qdisc, and an IPsec policy has 
 
 | Option | Outcome |
 |---|---|
-| Ask the kernel, with `CAP_NET_ADMIN` | Not built. It gives a process that faces strangers control of its host's network, and proves nothing in a container, whose host's programs stay hidden. Neither would it show `nfqueue` or a module. |
+| Ask the kernel, with `CAP_NET_ADMIN` | Built as a separate step before the start, so that the verifier has no privilege. It misses what is added later, and a kernel module. |
 | Look for IPsec's ciphers in `/proc/crypto` | Not built. The kernel that was at hand has no ESP, so neither the bug nor the cure could be tried. |
 | Never believe a stamp over UDP | Built, by clearing every stamp in `receiveOn`, and undone. It is sound, but a fifth to three quarters of the honest provers who can be confirmed no longer are, on every host. |
 
@@ -32,5 +33,5 @@ That build and 8480b1d5 took turns three times, on a fresh machine with 32 cores
 
 The verifier's own queue then decides the verdict, which the brief rules out. That is a worse bug than the one that it cures.
 
-So no check can rule these out. Each needs the root of the verifier's host to have installed code that joins strangers' packets, which makes that verifier a liar, and the default rule survives one of those, but not a whole fleet that is set up so.
-No trip has been seen timed short in this way. `.ci/stamps` has a case that attaches such a program, and fails once a verifier notices it.
+So one that is added while a verifier runs goes unnoticed until its next start. Each needs the root of the verifier's host to have installed code that joins strangers' packets, which makes that verifier a liar, and the default rule survives one of those, but not a whole fleet that is set up so.
+No trip has been seen timed short in this way.

@@ -63,11 +63,11 @@ func start(t *testing.T, listen netip.AddrPort) *verifier.Cell {
 // change alters the kernel's settings, once the verifier is running.
 func change(t *testing.T) {
 	t.Helper()
-	out, err := exec.Command("sh", "-ec", os.Getenv("CHANGE")).CombinedOutput()
-	require.NoError(t, err, "%s", out)
 	if name := os.Getenv("TCX"); name != "" {
 		attachWithoutQdisc(t, name)
 	}
+	out, err := exec.Command("sh", "-ec", os.Getenv("CHANGE")).CombinedOutput()
+	require.NoError(t, err, "%s", out)
 	time.Sleep(100 * time.Millisecond)
 }
 
