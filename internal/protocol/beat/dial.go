@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/sockets"
 )
 
 const (
@@ -37,6 +38,9 @@ func (s *sender) keep(ctx context.Context, l *link, learn func([]string)) {
 	for failures := 0; ; failures++ {
 		conn, err := s.connect(ctx, addr, attempts)
 		s.noteAttempt(l, err)
+		if errors.Is(err, errNoAnswer) { // So a cut ended the last stream, and no busy coordinator.
+			patience = callTimeout
+		}
 		timedOut := false // again and again
 		if err == nil {
 			err = shakeHands(ctx, conn)
@@ -129,6 +133,7 @@ func shakeHands(ctx context.Context, conn net.Conn) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout/2+rand.N(handshakeTimeout/2))
 	defer cancel()
+	defer sockets.FailWhenSilent(conn, dialTimeout)()
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
 		return fmt.Errorf("handshake: %w", err)

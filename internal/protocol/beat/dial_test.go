@@ -53,3 +53,16 @@ func TestACoordinatorThatIsSlowToCallKeepsItsStream(t *testing.T) {
 		assert.EqualValues(t, 3, dials.Load())
 	})
 }
+
+func TestCutsInARowDoNotKeepAVerifierAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &listener{}
+		start(t, nil, map[string]*listener{"a": a})
+		for cut := range 5 {
+			a.with(func() { a.cut = true })
+			time.Sleep(7 * time.Second)
+			a.with(func() { a.cut = false })
+			assert.NotEmpty(t, a.heard(2*time.Second), cut)
+		}
+	})
+}
