@@ -43,7 +43,7 @@ func (o *object) checkMembers() error {
 		stray = "arcs"
 	case nested(o.Arcs) && nested(o.Coordinates):
 		return fmt.Errorf(`a %.40s has a border in both "arcs" and "coordinates": keep one`, o.Type)
-	case o.Type != "Feature" && ringLike.Match(o.Properties.Value): // A feature's are tested as those of any format are.
+	case o.Type != "Feature" && showsRing(o.Properties.Value): // A feature's are tested as those of any format are.
 		stray = "properties"
 	default:
 		return o.checkOtherMembers()
@@ -66,7 +66,7 @@ func (o *object) checkOtherMembers() error {
 func isHarmlessMember(name string, value jsontext.Value) bool {
 	switch kind := value.Kind(); {
 	case slices.Contains(descriptive, strings.ToLower(name)):
-		return !ringLike.Match(value)
+		return !showsRing(value) && !showsClosedRun(value)
 	case kind == '"':
 		return isPlainText(typed(value))
 	case kind == '[' || kind == '{':
@@ -129,6 +129,10 @@ func (o *object) signOfMore() string {
 		if !totalKnown && slices.Contains([]string{"next", "prev", "previous"}, link.Rel) {
 			return fmt.Sprintf("link to a %s page", link.Rel)
 		}
+	}
+	// A page that has a next one is full, and servers' pages have round sizes.
+	if odd, n := o.oddMember(), len(o.Features); odd != "" && !totalKnown && n > 0 && (n%10 == 0 || n%25 == 0) {
+		return fmt.Sprintf("unknown member %.40q, with exactly %d features,", odd, n)
 	}
 	return ""
 }

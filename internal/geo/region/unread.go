@@ -2,24 +2,57 @@ package region
 
 import (
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 )
 
 // What a reader does not understand may be a hole, or the border that was meant. So it passes over only what its format's
 // list names as a description, or what is plain text, and refuses the rest. These tests of text serve every format.
 
-// ringLike finds a ring in a description: by the name of its list, as three positions in a row, which may be lists or
+// ringLike finds a ring in a description: by the name of its list, as three positions in a row, which may be
 // objects or have points of the compass, or as WKT. Two positions are a bounding box.
 var ringLike = regexp.MustCompile(`(?i)"(?:coordinates|arcs|rings|holes|interiors)"\s*:\s*(?:\[\s*[\[{]|[\["](?:[\s,"]*[-+]?\.?\d[-+\d.e]*[\s,"]){5})` +
 	`|(?:\{[^{}]*"(?:lat|latitude|y)"\s*:\s*"?[-\d][^{}]*\}[\s,]*){3}` +
-	`|(?:\[[-+\d.e\s"]+,[-+\d.e\s",]+\]\s*,\s*){2}\[\s*"?[-\d]` +
 	`|POLYGON[ZM\s]*\(\s*\(` +
 	`|(?:(?:\b[NS] ?` + angle + `[,/ ]*[EW] ?` + angle + `|\b` + angle + `[NS][,/ ]*` + angle + `[EW]\b)\D{0,12}?){3}`)
 
 // angle is degrees, perhaps with minutes and seconds.
 const angle = `\d[\d.°º'"′″\\ ]*`
 
-// holdsRing is ringLike for a property. Nearly all are too short or too plain to need the search.
+var (
+	// listsInARow finds three or more lists of numbers. The last may be cut short.
+	listsInARow = regexp.MustCompile(`(?i)(?:\[[-+\d.e\s"]+,[-+\d.e\s",]+\]\s*,\s*){2,}\[\s*"?[-\d][-+\d.e\s",]*`)
+	// numberRun finds numbers with nothing between them but signs, or single letters as in an SVG path.
+	numberRun = regexp.MustCompile(`(?:\d+(?:\.\d+)?(?:[-+\s,;|/"()\[\]]+L?|L)[-+\s]*){7,}\d+(?:\.\d+)?`)
+)
+
+// showsRing is ringLike, and also finds positions that are lists.
+func showsRing(text []byte) bool {
+	return ringLike.Match(text) || slices.ContainsFunc(listsInARow.FindAllString(string(text), -1), mayBeRing)
+}
+
+// mayBeRing tells lists of positions from a table, such as of years and populations. A ring begins with degrees, or else is closed.
+func mayBeRing(lists string) bool {
+	const mostDegrees = 360
+	first := anyNumber.FindAllString(lists[:strings.Index(lists, "]")], 2)
+	last := anyNumber.FindAllString(lists[strings.LastIndex(lists, "["):], 2)
+	return slices.Equal(first, last) || !slices.ContainsFunc(first, func(text string) bool {
+		number, _ := strconv.ParseFloat(text, 64)
+		return number > mostDegrees
+	})
+}
+
+// showsClosedRun finds a ring in a notation of its own, by four or more pairs of numbers that end as they began.
+func showsClosedRun(text []byte) bool {
+	return slices.ContainsFunc(numberRun.FindAllString(string(text), -1), func(run string) bool {
+		numbers := anyNumber.FindAllString(run, -1)
+		first, second, last := numbers[:2], numbers[2:4], numbers[len(numbers)-2:]
+		return len(numbers)%2 == 0 && slices.Equal(first, last) && !slices.Equal(first, second)
+	})
+}
+
+// holdsRing is showsRing for a property. Nearly all are too short or too plain to need the search.
 func holdsRing(name, value string) bool {
 	const shortest = len("4,4 6,4 6,6")
 	if len(value) < shortest || !strings.ContainsAny(value, "0123456789") || !strings.ContainsAny(value, ", ") {
@@ -28,14 +61,16 @@ func holdsRing(name, value string) bool {
 	if value[0] != '[' && value[0] != '{' {
 		value = `"` + value + `"`
 	}
-	return ringLike.MatchString(`"` + name + `":` + value)
+	return showsRing([]byte(`"` + name + `":` + value))
 }
 
 // numbersInARow finds more numbers than a bounding box with heights has, with no word between them. A closed ring has eight.
 var numbersInARow = regexp.MustCompile(`(?:[-+]?\d+(?:\.\d+)?[\s,;|"()\[\]]+){6}[-+]?\d`)
 
 // showsPositions reports whether a document has a ring in a notation that a person could read.
-func showsPositions(text []byte) bool { return ringLike.Match(text) || numbersInARow.Match(text) }
+func showsPositions(text []byte) bool {
+	return ringLike.Match(text) || listsInARow.Match(text) || numbersInARow.Match(text)
+}
 
 var (
 	wordsOnly = regexp.MustCompile(`^[\pL\pM\pN\s.,:;!&'’"()©/_+-]*$`)

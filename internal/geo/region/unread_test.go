@@ -1,6 +1,7 @@
 package region
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -163,4 +164,30 @@ func TestARingAmongPropertiesOrInADescriptionIsRefused(t *testing.T) {
 		assert.ErrorContains(t, err, "part of", file)
 	}
 	mustParse(t, featureOf(`{"bbox":[[0,0],[10,10]],"seat":"5°30'N 5°E","wards":[1,2,3,4,5,6,7,8],"updated":"2020-01-02 03:04:05"}`, border))
+}
+
+func TestATableAmongThePropertiesIsNoRing(t *testing.T) {
+	mustParse(t, featureOf(`{"census":[[2000,4301261],[2010,5029196],[2020,5773714]]}`, polygonOf(square)))
+	_, err := Parse([]byte(featureOf(`{"less":[[5000,43000],[5100,43000],[5100,44000],[5000,43000]]}`, polygonOf(square))), Options{})
+	assert.ErrorContains(t, err, "part of")
+}
+
+func TestARingInANotationOfItsOwnIsRefused(t *testing.T) {
+	with := func(value string) string { return `{"metadata":{"cut":` + value + `},` + polygonOf(square)[1:] }
+	for _, ring := range []string{`[4,4,6,4,6,6,4,4]`, `"-4.5/4|6/4|6/6|-4.5/4"`, `"M4 4L6 4L6 6L4 4"`} {
+		_, err := Parse([]byte(with(ring)), Options{})
+		assert.ErrorContains(t, err, `member "metadata"`, ring)
+	}
+	for _, other := range []string{`[1,2,3,4,5,6,7,8]`, `[0,0,0,0,0,0,0,0]`, `12345678123412`} {
+		mustParse(t, with(other))
+	}
+}
+
+func TestAFullPageThatSaysSoInAnotherLanguageIsRefused(t *testing.T) {
+	page := func(n int) string {
+		return `{"hay_mas":true,` + collectionOf(slices.Repeat([]string{featureOf(`{}`, polygonOf(square))}, n)...)[1:]
+	}
+	_, err := Parse([]byte(page(10)), Options{})
+	assert.ErrorContains(t, err, "only part of a download")
+	mustParse(t, page(1))
 }
