@@ -7,9 +7,25 @@
 {{- if not $nodes }}{{ fail "set cell to the name of one of the plan's cells" }}{{ end }}
 {{- end }}
 {{- if not $nodes }}{{ fail "give the cluster's plan with --values" }}{{ end }}
+{{- /* With maxUnavailable, Kubernetes would not count a node that has no pod, and so let a second one be evicted. */}}
+{{- range $role := list "ledger" "coordinator" }}
+{{- $count := 0 }}
+{{- range $nodes }}{{ if eq .role $role }}{{ $count = add1 $count }}{{ end }}{{ end }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: {{ $.Release.Name }}-{{ $role }}}
+spec:
+  minAvailable: {{ max 0 (sub $count 1) }}
+  selector:
+    matchLabels: {app.kubernetes.io/instance: {{ quote $.Release.Name }}, app.kubernetes.io/component: {{ $role }}}
+{{- end }}
 {{- range $node := $nodes }}
 {{- if ne .role "verifier" }}
 {{- $name := printf "%s-%s" $.Release.Name .name }}
+{{- if not (regexMatch "^[a-z0-9-]*[a-z0-9]$" .name) }}
+{{- fail (printf "Kubernetes cannot name a Service after the node %s: use only lower-case letters, digits and hyphens" .name) }}
+{{- end }}
 {{- $role := get $.Values .role }}
 {{- $labels := dict "app.kubernetes.io/instance" $.Release.Name "app.kubernetes.io/component" .role "regioncheck/node" .name }}
 {{- $confined := dict "allowPrivilegeEscalation" false "readOnlyRootFilesystem" true "capabilities" (dict "drop" (list "ALL")) }}
@@ -52,7 +68,14 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       terminationGracePeriodSeconds: 60
-      securityContext: {runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch, seccompProfile: {type: RuntimeDefault}}
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+        {{- if lt (atoi (include "regioncheck.port" .address)) 1024 }}
+        sysctls: [{name: net.ipv4.ip_unprivileged_port_start, value: "0"}]
+        {{- end }}
       {{- with .zone }}
       nodeSelector: {topology.kubernetes.io/zone: {{ quote . }}}
       {{- end }}
