@@ -82,6 +82,7 @@ func newWorld(t *testing.T, lab bool, sites ...site) *world {
 		t.Cleanup(func() { l.Close() })
 		cfg := Config{Catalog: catalog.New(store), Roster: roster.New(roster.Config{Log: quiet}), NowMs: w.nowMs, Log: quiet}
 		w.catalog, w.addrs = cfg.Catalog, append(w.addrs, l.Addr().String())
+		time.Sleep(time.Nanosecond) // Fake time would otherwise stand at 0, which a roster takes for never.
 		w.running.Go(func() { _ = cfg.Roster.Serve(l) })
 		w.running.Go(func() { cfg.Catalog.Follow(t.Context()) })
 		w.running.Go(func() { Run(t.Context(), cfg) })
