@@ -113,12 +113,12 @@ func TestNoFaultAtAnyInstantShortensAReport(t *testing.T) {
 
 func TestASlowCounterShortensNoTripWhileTheWallClockIsTrue(t *testing.T) {
 	const trip = 40 * ms
-	for _, percent := range []time.Duration{1, 7} {
+	for _, rate := range []float64{0.99, 0.93} {
 		r := newRig(t)
 		slow := func() stamp.Reading {
 			reading := r.Clock()
-			reading.Before -= reading.Before * percent / 100
-			reading.After -= reading.After * percent / 100
+			reading.Before = time.Duration(rate * float64(reading.Before))
+			reading.After = time.Duration(rate * float64(reading.After))
 			return reading
 		}
 		r.engine.clock, r.engine.watch.last = slow, slow()

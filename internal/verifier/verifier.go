@@ -121,7 +121,7 @@ func (v *Verifier) logStamps(missing bool) {
 	case missing:
 		v.cfg.Log.Warn("packets have no kernel stamps that can be used, so round trips are longer and fewer honest provers are confirmed",
 			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, packets that come through a tunnel or a bridge, "+
-				"an ingress or clsact qdisc, IPv6 segment routing, or a full receive buffer")
+				"an ingress or clsact qdisc, IPv6 segment routing, IPsec, nfqueue, an eBPF program on tcx, or a full receive buffer")
 	default:
 		v.cfg.Log.Info("packets have kernel stamps again")
 	}

@@ -215,13 +215,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.ranAtBeat = r.ran
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
-	sinceCall := time.Duration(never)
-	if called > m.lag.round {
-		sinceCall = mostSince(called, now)
-		m.gauges.hearAnswer(now - called)
-		m.trips.add(now-called, now)
-	}
-	if m.bracket.hear(heardAt, b.Clock, sinceCall, m.Lag()) {
+	if m.bracket.hear(heardAt, b.Clock, m.timeAnswer(called, now), m.Lag()) {
 		v.slowUntil = max(v.slowUntil, b.Clock)
 	}
 	v.lostUntil = max(v.lostUntil, b.CutUntil)
@@ -247,6 +241,17 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	}
 	s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
 	return nil
+}
+
+// timeAnswer notes how long a beat took to answer a call, and returns the most that can be. It returns never unless the beat
+// is the first to answer it.
+func (m *Member) timeAnswer(called, now time.Duration) time.Duration {
+	if called <= m.lag.round {
+		return never
+	}
+	m.gauges.hearAnswer(now - called)
+	m.trips.add(now-called, now)
+	return mostSince(called, now)
 }
 
 // welcome makes a verifier present.

@@ -35,7 +35,7 @@ func showsRing(text []byte) bool {
 // mayBeRing tells lists of positions from a table, such as of years and populations. A ring begins with degrees, or else is closed.
 func mayBeRing(lists string) bool {
 	const mostDegrees = 360
-	first := anyNumber.FindAllString(lists[:strings.Index(lists, "]")], 2)
+	first := anyNumber.FindAllString(lists, 2)
 	last := anyNumber.FindAllString(lists[strings.LastIndex(lists, "["):], 2)
 	return slices.Equal(first, last) || !slices.ContainsFunc(first, func(text string) bool {
 		number, _ := strconv.ParseFloat(text, 64)
