@@ -1792,7 +1792,7 @@ paths:
       operationId: setRecoveryKey
       tags: [operator]
       summary: Set or replace the recovery key
-      description: Earlier backups still need the key of their day.
+      description: The archive's backup is written again for the new key, and a recovery then needs that one. Keep the old key while you keep copies of earlier backups.
       security: [{apiKey: [admin]}]
       requestBody:
         required: true
@@ -2292,7 +2292,7 @@ components:
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         tenant: {type: string}
         seq:
-          description: 'Numbers the tenant''s verdicts from 1, in the order that they were saved.'
+          description: 'Numbers the tenant''s verdicts from 1, in the order that they were saved. So that no number is used twice, they jump to 10^15 or more after a restore, a force or a restart of most replicas.'
           type: integer
           format: int64
           minimum: 0
@@ -3162,7 +3162,7 @@ components:
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
     Outcome:
-      description: Only CONFIRMED may let a subject through.
+      description: Only CONFIRMED proves that a holder of the key was inside. No other outcome is a pass by itself. The decision near also rests on the device's word.
       type: string
       enum: [CONFIRMED, REJECTED, INCONCLUSIVE]
     Placement:
@@ -3882,7 +3882,7 @@ components:
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         tenant: {type: string}
         seq:
-          description: 'Numbers the tenant''s verdicts from 1, in the order that they were saved.'
+          description: 'Numbers the tenant''s verdicts from 1, in the order that they were saved. So that no number is used twice, they jump to 10^15 or more after a restore, a force or a restart of most replicas.'
           type: integer
           format: int64
           minimum: 0
