@@ -1,5 +1,7 @@
 # Nonces that are drawn ahead
 
+The Go prover [no longer does this](bugs/cloned-prover-reveals-key.md).
+
 In 0.2.0 a nonce was a hash of the key's secret and random bytes. A test that repeated the random source, as a snapshot that is restored
 twice does, got two answers with one nonce from checks 1.5 s apart, and worked the key out. The docs had claimed that only a copy made
 within a check was a danger: the one-second life guards nonces that exist, and not those yet to be drawn.

@@ -49,10 +49,7 @@ func Measure(ctx context.Context, challenge *api.Challenge, key crypto.Signer) (
 // returns their reports as soon as waiting longer cannot help. The key is an
 // ed25519.PrivateKey, or any signer of an Ed25519 or a P-256 key. The time it
 // takes to sign counts as distance, at 1 km for 10 µs. So a signer is tried
-// first, and a slow one answers near verifiers in turn. For an
-// ed25519.PrivateKey the signatures' nonces are drawn before the probes come.
-// On a machine whose memory may be cloned in the middle of a check, pass
-// struct{ crypto.Signer }{key}, which signs the usual way.
+// first, and a slow one answers near verifiers in turn.
 //
 // Verifiers that are silent or busy give no report, and that is not an error:
 // submit what there is, even nothing, and the verdict says what was missing.

@@ -44,7 +44,7 @@ type Signer interface {
 type Session struct {
 	challenge wire.ChallengeID
 	subject   sig.PublicKey
-	sign      func(verifier int, number uint8, message []byte) [sig.Size]byte
+	signer    Signer
 	send      func(verifier int, packet []byte)
 	data      *dataProof    // nil if only the key is proven
 	signing   time.Duration // how long a signature takes, or 0 if that is too little to matter
@@ -97,8 +97,7 @@ func NewSession(challenge *api.Challenge, signer Signer, send func(verifier int,
 		return nil, errors.New("the challenge names no verifiers")
 	}
 	s := &Session{
-		challenge: id, subject: subject.Bytes, send: send,
-		sign:      func(_ int, _ uint8, message []byte) [sig.Size]byte { return signer.Sign(message) },
+		challenge: id, subject: subject.Bytes, signer: signer, send: send,
 		exchanges: make([]exchange, n), open: n, reports: make([][]byte, 0, n), access: never,
 		patience: patienceFor(challenge.Verifiers),
 	}
@@ -178,7 +177,7 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 		s.access = min(s.access, max(e.rtt-micros(e.target.ExpectMicros), 0))
 		e.answered, e.nonce, e.tries = p.Number, p.Nonce, 0
 		s.noteProbe(e, &p)
-		e.answer = s.sign(verifier, p.Number, s.signed(e, &p))
+		e.answer = s.signer.Sign(s.signed(e, &p))
 		s.transmit(now, verifier)
 	case p.Kind == wire.KindDemand && s.data != nil:
 		s.answerDemand(now, verifier, p.Data)

@@ -22,7 +22,7 @@ var ErrBadSigner = errors.New("the signer's signature is not one by its public k
 type keySigner struct {
 	key    crypto.Signer
 	public sig.SubjectKey
-	takes  time.Duration // for one signature, or 0 for a key that signs ahead
+	takes  time.Duration // for one signature, or 0 for an ed25519.PrivateKey, which is too quick to matter
 
 	mu  sync.Mutex
 	err error
@@ -34,7 +34,7 @@ func newKeySigner(key crypto.Signer, subjectKey string) (*keySigner, error) {
 		return nil, ErrWrongKey
 	}
 	s := &keySigner{key: key, public: public}
-	if _, signsAhead := key.(ed25519.PrivateKey); signsAhead {
+	if _, inMemory := key.(ed25519.PrivateKey); inMemory {
 		return s, nil
 	}
 	return s, s.try()
@@ -59,20 +59,20 @@ func (s *keySigner) try() error {
 	return nil
 }
 
-// session starts one for a challenge that Measure has checked, with the data that it may have to prove. The caller must
-// call done, unless there is an error.
-func (s *keySigner) session(challenge *api.Challenge, data Data, send func(verifier int, packet []byte)) (session *Session, done func(), err error) {
-	session, _ = NewSession(challenge, s, send)
+// session starts one for a challenge that Measure has checked, with the data that it may have to prove.
+func (s *keySigner) session(challenge *api.Challenge, data Data, send func(verifier int, packet []byte)) (*Session, error) {
+	var signer Signer = s
+	if private, inMemory := s.key.(ed25519.PrivateKey); inMemory {
+		signer = sig.NewSigner(private)
+	}
+	session, _ := NewSession(challenge, signer, send)
 	session.SigningTakes(s.takes)
 	if data != nil && challenge.Data != "" {
 		if err := session.Prove(challenge.Data, data); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	if private, ok := s.key.(ed25519.PrivateKey); ok {
-		return session, session.signAhead(private), nil
-	}
-	return session, func() {}, nil
+	return session, nil
 }
 
 // Sign leaves a key alone once it has failed, since each try may prompt its user.

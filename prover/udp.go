@@ -43,12 +43,11 @@ func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer *k
 		return nil, err
 	}
 	defer link.conn.Close()
-	session, done, err := signer.session(challenge, p.Data, link.send)
+	session, err := signer.session(challenge, p.Data, link.send)
 	if err != nil {
 		claim() // No other route can do better.
 		return nil, err
 	}
-	defer done()
 	if err := link.drive(ctx, session); err != nil {
 		return nil, err
 	} else if !link.heard {

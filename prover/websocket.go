@@ -47,8 +47,7 @@ func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, ta
 		defer turns.Release(weight)
 		alone := *challenge
 		alone.Verifiers = []api.Target{target}
-		session, done, _ := signer.session(&alone, nil, func(_ int, packet []byte) { conn.Send(packet) }) // only data can fail
-		defer done()
+		session, _ := signer.session(&alone, nil, func(_ int, packet []byte) { conn.Send(packet) }) // only data can fail
 		session.patience = max(patienceFor(challenge.Verifiers), streamPatience) + 2*signer.takes
 		_ = conn.Drive(ctx, session) // A verifier that fails gives no report.
 		reports[i] = session.Reports()
