@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -25,7 +26,9 @@ func (r *Request) recordReading(to route) error {
 	if reading, found := catalog.Readings.Get(r.catalog.Snapshot(), id); found && covers(reading, r.catalog.Now()) {
 		return nil
 	}
-	return r.catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+	defer cancel()
+	return r.catalog.Update(ctx, func(tx *catalog.Tx) error {
 		if reading, _ := catalog.Readings.Read(tx, id); !covers(&reading, tx.Now()) {
 			tx.By(r.actor())
 			catalog.Readings.Put(tx, id, catalog.Reading{Request: r.Pattern, From: tx.Now(), Until: tx.Now().Add(readingPeriod)})

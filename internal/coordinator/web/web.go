@@ -173,11 +173,11 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 	if to.scope != Public {
 		err = e.holdFor(to.pool, "tenant "+r.Key.Tenant)
 	}
+	if err == nil { // It may wait for the ledger, and so must not hold a turn that all operators share.
+		err = r.recordReading(to)
+	}
 	if err == nil && to.scope != Public && to.scope != api.ScopeCheck {
 		err = r.admit(to.forwarded)
-	}
-	if err == nil {
-		err = r.recordReading(to)
 	}
 	if err != nil {
 		return err

@@ -1,9 +1,8 @@
-//go:build known
-
 package web
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
@@ -32,7 +30,7 @@ func (f *fillable) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
 	return f.Store.Txn(ctx, txn)
 }
 
-func TestKnownAnAdminsReadIsAnsweredOnFullDisks(t *testing.T) {
+func TestAnAdminsReadIsAnsweredOnFullDisks(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		store := &fillable{Store: catalogtest.New()}
 		rt := routerOn(t, store)
@@ -46,7 +44,9 @@ func TestKnownAnAdminsReadIsAnsweredOnFullDisks(t *testing.T) {
 		defer cancel()
 		read := request(ctx, "operator", "GET /x", nil)
 		read.Header.Set(api.TenantHeader, "north")
-		rt.ServeHTTP(httptest.NewRecorder(), read)
-		knowntest.Fails(t, "admin-read-on-full-disks", func(t require.TestingT) { require.NoError(t, ctx.Err()) })
+		answer := httptest.NewRecorder()
+		rt.ServeHTTP(answer, read)
+		require.Equal(t, http.StatusServiceUnavailable, answer.Code)
+		require.NoError(t, ctx.Err())
 	})
 }
