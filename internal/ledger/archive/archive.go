@@ -38,6 +38,8 @@ type bucket struct {
 	versioned atomic.Bool
 	// probed is when the store last showed that it takes conditional puts.
 	probed atomic.Pointer[time.Time]
+	// replaces is set once it has taken a put whose If-Match was true.
+	replaces atomic.Bool
 	// patience bounds a request that moves little data.
 	patience time.Duration
 }

@@ -24,10 +24,15 @@ const (
 	probeContent = "regioncheck tests conditional puts on this object.\n"
 	// probeEvery is how long a store that has passed is trusted. A gateway may be put before it at any time.
 	probeEvery = 10 * time.Minute
+	// replacingTries allows for the other replicas, whose own probes may each come first once.
+	replacingTries = 10
 )
 
 var errUnconditional = errors.New("the store does not honour If-Match and If-None-Match on a put, " +
 	"so a late upload could bring erased data back: move the archive to a store that does")
+
+var errIrreplaceable = errors.New("the store refuses a put whose If-Match is true, " +
+	"so erased data could never leave it: mend its gateway, or move the archive to another store")
 
 // Put replaces a pack only as it was when the call began. A put that seems to have failed can still land much later, and
 // would otherwise undo a purge. Callers read a pack back, so Put also succeeds if another's put has come first.
@@ -37,6 +42,9 @@ func (b *bucket) Put(ctx context.Context, name string, content io.ReaderAt, size
 	}
 	if !slices.Contains([]string{".pack", pack.SliceSuffix, pack.ShardSuffix}, path.Ext(name)) {
 		_, err := b.put(ctx, name, content, size, minio.PutObjectOptions{})
+		return err
+	}
+	if err := b.requireReplacing(ctx); err != nil {
 		return err
 	}
 	before, err := b.current(name).stat(ctx)
@@ -90,6 +98,30 @@ func (b *bucket) requireConditions(ctx context.Context) error {
 	}
 	b.probed.Store(new(time.Now()))
 	return nil
+}
+
+// requireReplacing returns nil once the store has taken a put whose If-Match is true, as every purge needs. That leaves a
+// version of the probe, so one success serves for good. The backup needs no such put, and does not wait for this.
+func (b *bucket) requireReplacing(ctx context.Context) error {
+	if b.replaces.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, b.patience)
+	defer cancel()
+	for range replacingTries {
+		probe, err := b.current(probeName).stat(ctx)
+		if err == nil {
+			_, err = b.put(ctx, probeName, strings.NewReader(probeContent), int64(len(probeContent)), ifMatch(probe.ETag))
+		}
+		if err == nil {
+			b.replaces.Store(true)
+			return nil
+		} else if !unmet(err) {
+			b.probed.Store(nil) // The probe may have to be made again.
+			return fmt.Errorf("try a conditional put: %w", err)
+		}
+	}
+	return errIrreplaceable
 }
 
 func ifAbsent() (options minio.PutObjectOptions) {
