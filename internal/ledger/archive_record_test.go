@@ -69,6 +69,7 @@ func TestALeaderThatLacksTheLedgersArchiveDoesNotAnswerForIt(t *testing.T) {
 
 				s.restartWith(s.archive)
 				require.NoError(t, s.Client().AwaitArchive(patient(t)))
+				s.confirmRestart()
 				awaitPurge(t, s.Cluster)
 			})
 		})

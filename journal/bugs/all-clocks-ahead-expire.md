@@ -10,6 +10,6 @@
 
 **Cost.** After a stop of every replica, or a restore, earlier verdicts are kept that much longer.
 
-**What is left.** Verdicts expire early if a period is set while every clock is ahead, and they stay so for a day. An erasure's least age still goes by the dates. At cluster version 1 no leap is recorded.
+**Since then** [the least age is counted in the same way, and no leap is believed](least-age-with-all-clocks-ahead.md).
 
 **Test.** `TestNothingExpiresEarlyWhenEveryClockIsAhead`.

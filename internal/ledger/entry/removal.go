@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -127,4 +128,15 @@ func (t Txn) Removals(rev uint64) ([]Removal, error) {
 		entries[i] = Entry{Key: kv.Key, Value: kv.Value, Rev: rev}
 	}
 	return Removals(entries...)
+}
+
+// A PartialPurge has finished the removals up to a revision, except those of some tenants.
+type PartialPurge struct {
+	Rev    uint64   `json:"rev"`
+	Except []string `json:"except"`
+}
+
+// Finished reports whether the data of a tenant's removal at that revision has gone.
+func (p PartialPurge) Finished(tenant string, rev uint64) bool {
+	return rev <= p.Rev && !slices.Contains(p.Except, tenant)
 }

@@ -209,6 +209,8 @@ type Member struct {
 	Purging int `json:"purging,omitzero"`
 	// Purged is the revision of the last that it has finished.
 	Purged uint64 `json:"purged,omitzero"`
+	// PartlyPurged goes further, while a pack that is lost or locked holds some tenants' removals up.
+	PartlyPurged PartialPurge `json:"partly_purged,omitzero"`
 	// BackupUnfinished says that it leads, and knows of no whole backup under the present keys.
 	BackupUnfinished bool `json:"backup_unfinished,omitzero"`
 	// ArchiveProblem says why its archive does not work. It saves verdicts all the same.

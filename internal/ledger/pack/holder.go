@@ -42,6 +42,9 @@ type Holder struct {
 	Seldom bool `json:"seldom,omitzero"`
 	// Ships says that the ledger's backup was up to date, so that it too shows whether the ledger runs.
 	Ships bool `json:"ships,omitzero"`
+	// SharedRev is set once all replicas have started afresh under this claim. It is the catalog's revision at that start: an
+	// original, if this is its clone, has the removals up to there and no later ones.
+	SharedRev uint64 `json:"shared_rev,string,omitzero"`
 }
 
 // ErrForeign refuses the archive of another cluster.

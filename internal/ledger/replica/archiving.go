@@ -46,6 +46,9 @@ func (e *engine) repeat(name string, work func() error) {
 	c := chore{engine: e, name: name}
 	for pause := packPause; sleep.For(e.ctx, pause) == nil; {
 		pause = c.done(work())
+		if name == purgeChore {
+			e.packing.purgeStalled.Store(c.stalled())
+		}
 	}
 }
 
@@ -55,13 +58,15 @@ func (e *engine) standing() (entry.History, bool) {
 	return history, status.Led && !status.Recovering && entry.HistoryOf(status.Term) == history
 }
 
-// archiveProblem says why the archive does not work, if there is one.
+// archiveProblem says why the archive does not work, if there is one, or else why purges do not.
 func (e *engine) archiveProblem() string {
 	if e.cfg.Archive == nil {
 		if e.store.Snapshot().Archived > 0 {
 			return "some packs are in an archive, and this replica has no --archive"
 		} else if err := e.lacksArchive(); err != nil {
 			return err.Error()
+		} else if failure, failed := e.packing.failures.Load(purgeChore); failed && e.packing.purgeStalled.Load() {
+			return fmt.Sprint(failure)
 		}
 		return ""
 	}
@@ -159,7 +164,7 @@ func (e *engine) scrub(info *pack.Info) error {
 	if _, wasLost := e.packing.lost.Load(info.Name()); wasLost && err == nil && e.cfg.Archive != nil {
 		e.purger.PurgeAgain() // It has come from a copy, perhaps with others that no read had missed.
 	}
-	if e.store.Removals().Expired(info.Spans...) {
+	if err != nil && e.store.ReadsUntil(ctx).HasExpired(info) {
 		err = nil // any replica may have deleted it
 	}
 	if err == nil {

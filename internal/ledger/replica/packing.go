@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	// failurePause is longer, so that a peer that cannot take the snapshot does not stop the packing.
 	failurePause = 3 * time.Second
 	behindPause  = 500 * time.Millisecond
+	// stalledAfter is how long a chore may wait for another replica before that is a failure. It is twice the longest usual wait for the archive's claim.
+	stalledAfter = 2 * time.Minute
 	chunkTimeout = 30 * time.Second
 )
 
@@ -41,6 +44,8 @@ type packing struct {
 	scrubbed atomic.Pointer[pack.Info] // the latest, until it has been looked at for removed data
 	lost     sync.Map                  // by name, the packs that were missing or altered when last read
 	failures sync.Map                  // by the name of a chore, why its last try failed
+	// purgeStalled says that no purge has succeeded for stalledAfter.
+	purgeStalled atomic.Bool
 }
 
 // A longLock is a mutex that may be held across a call to a peer. Waiting for a sync.Mutex would stop a test's fake time.
@@ -53,17 +58,26 @@ func (l longLock) Unlock() { <-l }
 type chore struct {
 	*engine
 	name, reported string
+	// failingSince is the time of the first try since the last that succeeded, or zero.
+	failingSince time.Time
+}
+
+// stalled reports whether every try has failed for stalledAfter.
+func (c *chore) stalled() bool {
+	return !c.failingSince.IsZero() && time.Since(c.failingSince) > stalledAfter
 }
 
 // done returns how long to wait before the next try.
 func (c *chore) done(err error) time.Duration {
-	behind := errors.Is(err, store.ErrBehind)
-	if err == nil || behind || c.ctx.Err() != nil {
-		c.packing.failures.Delete(c.name)
-		if c.reported = ""; behind {
-			return behindPause
-		}
+	if err == nil || c.ctx.Err() != nil {
+		c.failingSince = time.Time{}
+		c.forgetFailure()
 		return packPause
+	}
+	c.failingSince = cmp.Or(c.failingSince, time.Now())
+	if errors.Is(err, store.ErrBehind) && !c.stalled() {
+		c.forgetFailure()
+		return behindPause
 	}
 	c.packing.failures.Store(c.name, "cannot "+c.name+": "+err.Error())
 	if c.metrics.chores.WithLabelValues(c.name).Inc(); err.Error() != c.reported {
@@ -71,6 +85,11 @@ func (c *chore) done(err error) time.Duration {
 		c.cfg.Log.Error("cannot "+c.name+"; trying again", "error", err)
 	}
 	return failurePause
+}
+
+func (c *chore) forgetFailure() {
+	c.packing.failures.Delete(c.name)
+	c.reported = ""
 }
 
 func (e *engine) packLoop() {

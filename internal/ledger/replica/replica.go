@@ -290,7 +290,7 @@ func (r *Replica) member() entry.Member {
 		}) // none if the engine has stopped
 		m.Packed, m.ArchiveProblem = e.store.Snapshot().Index, e.archiveProblem()
 		m.BackupUnfinished = m.Leads && e.backupUnfinished()
-		m.Purged, m.Purging = e.purgeProgress(m.Leads)
+		m.Purged, m.PartlyPurged, m.Purging = e.purgeProgress(m.Leads)
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
 		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.packProblem())
 		if m.Problem == "" && len(e.lacking()) > 0 {

@@ -3,13 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/shipping"
 	"regioncheck/internal/ledger/store"
@@ -191,15 +191,20 @@ func (e *engine) backupUnfinished() bool {
 	return e.ships() && (writer == nil || !writer.Whole())
 }
 
-// purgeProgress returns the revision of the last removal whose data has gone, and counts the later ones. The leader answers for the backup too.
-func (e *engine) purgeProgress(leads bool) (purged uint64, pending int) {
-	purged = e.purger.Purged()
+// purgeProgress returns the revision of the last removal whose data has gone, which later ones have too, and a count of the rest.
+// The leader answers for the backup too.
+func (e *engine) purgeProgress(leads bool) (purged uint64, partly entry.PartialPurge, pending int) {
+	purged, partly = e.purger.Purged(), e.purger.Partly()
 	if leads && e.ships() {
 		var shipped uint64
 		if writer := e.shipment.writer.Load(); writer != nil {
 			shipped = writer.Purged()
 		}
 		purged = min(purged, shipped)
+		partly.Rev = min(partly.Rev, shipped)
 	}
-	return purged, len(e.store.Removals().Between(purged, math.MaxUint64))
+	if partly.Rev <= purged {
+		partly = entry.PartialPurge{}
+	}
+	return purged, partly, e.store.Unpurged(purged, partly)
 }

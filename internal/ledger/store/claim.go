@@ -33,11 +33,16 @@ type Standing func() (entry.History, bool)
 
 // CheckClaim returns the archive's claim, or the first one to make, unless this ledger may not change the archive. It is safe at any time.
 func (p *Purger) CheckClaim(ctx context.Context) (pack.Claim, error) {
+	claim, _, err := p.checkHeld(ctx)
+	return claim, err
+}
+
+func (p *Purger) checkHeld(ctx context.Context) (pack.Claim, pack.Holder, error) {
 	claim, holder, err := p.checkArchive(ctx)
 	if err == nil && holder.Founding != 0 && holder.Epoch != p.store.Applied().Epoch {
-		err = ErrBehind // until the leader has seen that no other copy of the ledger runs
+		err = ErrWatching
 	}
-	return claim, err
+	return claim, holder, err
 }
 
 func (p *Purger) checkArchive(ctx context.Context) (claim pack.Claim, holder pack.Holder, err error) {
@@ -82,7 +87,10 @@ func (p *Purger) checkPacksAreThere(ctx context.Context) (err error) {
 // claim returns nil if the purger may change the archive. From then on no replica that knows of fewer removals may.
 func (p *Purger) claim(ctx context.Context) error {
 	_, rev := p.follow()
-	claim, err := p.CheckClaim(ctx)
+	claim, holder, err := p.checkHeld(ctx)
+	if err == nil && holder.SharedRev != 0 && rev > max(holder.SharedRev, claim.Rev) {
+		return ErrRestarted
+	}
 	wanted := pack.Claim{Turn: max(claim.Turn, 1), History: claim.History, Rev: rev}
 	if err == nil && claim.Turn == 0 { // The leader may have yet to write a holder.
 		err = p.ensureHolder(ctx)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +55,7 @@ type Purger struct {
 	// done is the snapshot that a whole pass last succeeded for, and doneRev its last removal.
 	done    atomic.Pointer[Snapshot]
 	doneRev atomic.Uint64
+	partial atomic.Pointer[entry.PartialPurge]
 	// again asks for every removal to be purged once more. distrusting is set from then until a pass has done that.
 	again       atomic.Bool
 	distrusting bool
@@ -70,11 +70,6 @@ func (s *Store) NewPurger(changing sync.Locker, standing Standing) *Purger {
 		store: s, changing: changing, standing: standing, removals: new(pack.Removals), doubts: map[[32]byte]*doubt{},
 		rewriting: semaphore.NewWeighted(rewriteBytes), looks: newLooks(), claimLooks: newLooks(),
 	}
-}
-
-// Pending counts the removals whose data may still be stored.
-func (p *Purger) Pending() int {
-	return len(p.store.removals.Between(p.doneRev.Load(), math.MaxUint64))
 }
 
 // Purged returns the revision of the last removal whose data has gone.
@@ -158,7 +153,7 @@ func (p *Purger) Purge(ctx context.Context) error {
 	if _, latest := p.follow(); latest != rev { // Some of those may have expired only by a later removal.
 		return nil
 	}
-	onDisk := errors.Join(next.purgeLogAndIndex(ctx), next.purgeDisk(ctx), next.purgeAside(ctx))
+	onDisk := next.purgeFolder(ctx)
 	var err error
 	if p.interrupted != nil {
 		err = p.interrupted.finish(ctx, onDisk)
@@ -170,6 +165,15 @@ func (p *Purger) Purge(ctx context.Context) error {
 		p.done.Store(nil)
 	}
 	return err
+}
+
+// purgeFolder purges the data folder.
+func (p *pass) purgeFolder(ctx context.Context) error {
+	ofLog := p.purgeLogAndIndex(ctx)
+	losses, ofPacks := p.purgeDisk(ctx)
+	failures := errors.Join(ofLog, ofPacks, p.purgeAside(ctx))
+	p.folderVisited = failures == nil
+	return errors.Join(failures, losses)
 }
 
 // finish purges the archive, and records the pass unless the purge of the disk has failed.
@@ -184,6 +188,9 @@ func (p *pass) finish(ctx context.Context, onDisk error) error {
 		p.interrupted = p
 	}
 	err = cmp.Or(onDisk, err)
+	if err != nil && p.folderVisited && p.archiveVisited {
+		p.notePartial()
+	}
 	if err == nil && (p.snap.Purged < p.rev || len(p.discarded) > 0) {
 		err = p.locked(p.record)
 	}
@@ -215,10 +222,10 @@ func (p *pass) purgeLogAndIndex(ctx context.Context) error {
 	return err
 }
 
-func (p *pass) purgeDisk(ctx context.Context) (failures error) {
+func (p *pass) purgeDisk(ctx context.Context) (losses, failures error) {
 	names, err := p.store.packs.Names()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	slices.Sort(names)
 	for i := range p.snap.Packs {
@@ -228,10 +235,16 @@ func (p *pass) purgeDisk(ctx context.Context) (failures error) {
 			_, onDisk = slices.BinarySearch(names, info.Name())
 		}
 		if !p.discarded[info.Sum] && (onDisk || i >= p.snap.Archived) && p.cleanTo(info) < p.rev {
-			failures = errors.Join(failures, p.onPack(ctx, info, func(ctx context.Context, j job) error { return j.purgeFile(ctx, info) }))
+			err := p.onPack(ctx, info, func(ctx context.Context, j job) error { return j.purgeFile(ctx, info) })
+			if pack.Lost(err) {
+				p.unpurged.Store(info.Sum, true)
+				losses = errors.Join(losses, err)
+			} else {
+				failures = errors.Join(failures, err)
+			}
 		}
 	}
-	return failures
+	return losses, failures
 }
 
 // cleanTo returns the revision that a pack's file is known to be purged to.

@@ -19,6 +19,7 @@ func (p *Purger) startAgainIfAsked() error {
 		return nil
 	}
 	p.doneRev.Store(0)
+	p.partial.Store(nil)
 	p.done.Store(nil)
 	p.passed.Clear()
 	p.interrupted, p.distrusting = nil, true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"regioncheck/internal/base/parallel"
@@ -32,6 +33,9 @@ type pass struct {
 	discarded map[[32]byte]bool
 	// believed is the answer of believesIndex.
 	believed bool
+	// folderVisited and archiveVisited say that nothing is left to do there but for the packs in unpurged, which are kept by their sums.
+	folderVisited, archiveVisited bool
+	unpurged                      sync.Map
 }
 
 // A passage is how the purge of an object ended, and when to try again if it failed.
@@ -53,6 +57,7 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 	case archive == nil && snap.Archived > 0:
 		return errNoArchive
 	case archive == nil || snap.Purged >= p.rev && len(p.discarded) == 0:
+		p.archiveVisited = true
 		return nil
 	}
 	if err := p.claim(ctx); err != nil {
@@ -71,16 +76,17 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 	if !holdsUpOnlyItself(failure) {
 		return failure
 	}
-	err = p.purgeUnindexed(ctx, known, view)
+	listed, err := pack.ListVersions(ctx, archive)
+	if err != nil {
+		return err
+	}
+	err = p.purgeUnindexed(ctx, known, view, listed)
+	p.archiveVisited = failure == nil && holdsUpOnlyItself(err)
 	return cmp.Or(err, failure)
 }
 
 // purgeUnindexed visits the packs for which a view that has been purged does not vouch.
-func (p *pass) purgeUnindexed(ctx context.Context, known knownPacks, view *search.View) error {
-	listed, err := pack.ListVersions(ctx, p.store.opts.Archive)
-	if err != nil {
-		return err
-	}
+func (p *pass) purgeUnindexed(ctx context.Context, known knownPacks, view *search.View, listed []pack.Info) error {
 	var visits []visit
 	for i := range p.snap.Packs {
 		info := &p.snap.Packs[i]
@@ -117,7 +123,11 @@ func (p *pass) visitNamed(i int) visit {
 	info := &p.snap.Packs[i]
 	return visit{info, func(ctx context.Context, j job) error {
 		j.consistent = p.believed
-		return j.purgeObject(ctx, info, i < p.snap.Archived, p.snap.Purged)
+		err := j.purgeObject(ctx, info, i < p.snap.Archived, p.snap.Purged)
+		if pack.Lost(err) && p.store.ReadsUntil(ctx).expiredBy(j.removals, info) {
+			return j.packs.Discard(ctx, info)
+		}
+		return err
 	}}
 }
 
@@ -142,6 +152,9 @@ func (p *pass) visitAll(ctx context.Context, visits []visit) error {
 		}
 		if !holdsUpOnlyItself(last.err) {
 			return last.err
+		}
+		if last.err != nil {
+			p.unpurged.Store(v.info.Sum, true)
 		}
 		failures[i] = last.err
 		return nil

@@ -29,6 +29,19 @@ type bound struct {
 	keptFromMs int64
 }
 
+// boundAtLeastAge counts the age in time that was measured, as retention does.
+func (s *Service) boundAtLeastAge(ctx context.Context, tenant string, head ledger.Head, age time.Duration, now time.Time) (bound, error) {
+	snapshot, err := s.Catalog.Sync(ctx) // It has any leap by which the date came to now.
+	if err != nil {
+		return bound{}, err
+	}
+	var believedMs int64
+	if p, set := policies.Get(snapshot, tenant); set {
+		believedMs = p.SetMs
+	}
+	return s.boundAt(ctx, tenant, head, age, time.UnixMilli(snapshot.Timeline().DateAtAge(age, now.UnixMilli(), believedMs)))
+}
+
 // boundAt ends before the first verdict that may be younger than an age, and may have been saved from a date on.
 func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, age time.Duration, before time.Time) (bound, error) {
 	snapshot, err := s.Catalog.Sync(ctx) // It is read after the head, so it has the days of all verdicts up to that.

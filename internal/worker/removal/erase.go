@@ -121,8 +121,7 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 	head, err := s.Ledger.Head(ctx, tenant)
 	b := bound{last: ledger.Saved{Seq: head.Seq}}
 	if err == nil && leastAgeDays > 0 {
-		age := time.Duration(leastAgeDays) * day
-		b, err = s.boundAt(ctx, tenant, head, age, now.Add(-age))
+		b, err = s.boundAtLeastAge(ctx, tenant, head, time.Duration(leastAgeDays)*day, now)
 	}
 	if err != nil {
 		return ledger.Removal{}, err
@@ -187,7 +186,7 @@ func (s *Service) getErasure(r *web.Request) (any, error) {
 	}
 	rev = max(rev, redone)
 	status, err := s.Ledger.Status(r.Context())
-	purging := slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Purged < rev })
+	purging := slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Purged < rev && !m.PartlyPurged.Finished(r.Tenant, rev) })
 	led := slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Leads }) // Only a leader answers for the backup.
 	return api.ErasureState{Erasure: describe(&erasure), Purged: led && !purging}, err
 }

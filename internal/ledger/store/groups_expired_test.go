@@ -1,5 +1,3 @@
-//go:build known
-
 package store
 
 import (
@@ -9,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -56,7 +53,7 @@ func expireFirstPack(t *testing.T, archive pack.Archive, variant uint64, wide bo
 }
 
 // Where a group begins depends on its packs' hashes, so several logs are tried.
-func TestKnownAnExpiredPackIsNotLostToAReplicaWithAnotherWindow(t *testing.T) {
+func TestAnExpiredPackIsNotLostToAReplicaWithAnotherWindow(t *testing.T) {
 	var lost int
 	for variant := range uint64(16) {
 		archive := new(packtest.Archive)
@@ -64,10 +61,21 @@ func TestKnownAnExpiredPackIsNotLostToAReplicaWithAnotherWindow(t *testing.T) {
 		require.NoError(t, shrink(t.Context(), wide))
 		require.NoError(t, shrink(t.Context(), narrow))
 		for _, info := range wide.Snapshot().Packs {
-			if pack.Lost(wide.packs.Check(t.Context(), &info)) && !wide.removals.Expired(info.Spans...) { // as a scrub decides
+			if pack.Lost(wide.packs.Check(t.Context(), &info)) && !wide.ReadsUntil(t.Context()).HasExpired(&info) { // as a scrub decides
 				lost++
 			}
+			if wide.packs.Check(t.Context(), &info) == nil && wide.ReadsUntil(t.Context()).HasExpired(&info) {
+				require.NoError(t, wide.packs.Use(t.Context(), &info, func(r *pack.Reader) error {
+					require.True(t, wide.removals.Expired(r.Spans()...), "a pack with verdicts counts as expired")
+					return nil
+				}))
+			}
+		}
+		for _, query := range []entry.Query{{Tenant: "north", Limit: 10}, {Tenant: "north", Subject: "ann", Limit: 10}} {
+			page, err := wide.ReadsUntil(t.Context()).Read(query)
+			require.NoError(t, err)
+			require.Len(t, page.Saved, 4)
 		}
 	}
-	knowntest.Fails(t, "expired-pack-reported-lost", func(t require.TestingT) { require.Zero(t, lost) })
+	require.Zero(t, lost)
 }

@@ -1,5 +1,3 @@
-//go:build known
-
 package store
 
 import (
@@ -9,12 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
 
-func TestKnownALostPackHoldsUpNoOtherTenantsPurge(t *testing.T) {
+func TestALostPackHoldsUpNoOtherTenantsPurge(t *testing.T) {
 	l := newIndexed(t)
 	l.fill(2)
 	require.NoError(t, l.settle())
@@ -26,5 +23,7 @@ func TestKnownALostPackHoldsUpNoOtherTenantsPurge(t *testing.T) {
 	require.True(t, pack.Lost(l.settle()))
 	purger := l.NewPurger(new(sync.Mutex), in(founding))
 	require.True(t, pack.Lost(purger.Purge(t.Context())))
-	knowntest.Fails(t, "lost-pack-blocks-all-purges", func(t require.TestingT) { require.Equal(t, 1, purger.Pending()) })
+	require.Equal(t, 1, purger.Pending())
+	require.Equal(t, []string{"north"}, purger.Partly().Except)
+	require.Zero(t, purger.Purged())
 }

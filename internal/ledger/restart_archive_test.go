@@ -1,0 +1,72 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
+)
+
+// confirmRestart takes the archive, once the leader asks for that.
+func (s shipper) confirmRestart() {
+	s.t.Helper()
+	leader := awaitArchiveProblem(s.t, s.Cluster, store.ErrRestarted.Error())
+	require.NoError(s.t, backup.TakeArchive(patient(s.t), s.NewClient(identity.Ledger), leader, s.archive))
+}
+
+// archivedVerdicts returns the content of the archive's packs and slices.
+func (s shipper) archivedVerdicts() map[any]any {
+	objects := map[any]any{}
+	for name, content := range s.archive.Objects.Range {
+		if strings.HasSuffix(name.(string), ".pack") || strings.HasPrefix(name.(string), "slice-") {
+			objects[name] = content
+		}
+	}
+	return objects
+}
+
+func TestALedgerThatMayBeACloneOfAStoppedOneErasesNothingInTheArchive(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.save(forgotten)
+		remove(t, s.Client(), "nobody") // It makes the replica pack its log.
+		awaitPurge(t, s.Cluster)
+		time.Sleep(time.Minute)
+		before := s.archivedVerdicts()
+		require.NotEmpty(t, before)
+
+		s.restartWith(s.archive)
+		require.Empty(t, s.member().ArchiveProblem, "a restart alone needs nobody")
+		remove(t, s.Client(), forgotten)
+		for range 2 { // Another restart does not make the erasure an earlier one.
+			time.Sleep(time.Minute)
+			require.Equal(t, before, s.archivedVerdicts())
+			require.Positive(t, s.member().Purging)
+			s.restartWith(s.archive)
+		}
+		last := s.save("ann")
+		time.Sleep(mostLost)
+		require.Equal(t, last.Seq, s.backedUp())
+
+		s.confirmRestart()
+		awaitPurge(t, s.Cluster)
+		require.NotEqual(t, before, s.archivedVerdicts())
+	})
+}
+
+func TestAnErasureFromBeforeARestartIsPurgedWithNoCommand(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.save(forgotten)
+		time.Sleep(mostLost)
+		remove(t, s.Client(), forgotten)
+		s.restartWith(s.archive)
+		awaitPurge(t, s.Cluster)
+	})
+}

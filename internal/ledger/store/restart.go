@@ -1,0 +1,36 @@
+package store
+
+import (
+	"errors"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/steady"
+)
+
+// A clone that starts from images of a stopped ledger's disks reads the same bytes as that ledger would in a restart. Both must
+// go on with the backup, or a power cut would end it. But the archive has the only copy of old verdicts, so neither may take a
+// later erasure or expiry out of it until an operator has said which it is. The holder carries that doubt, and a new claim ends it.
+
+// ErrRestarted means that a removal was made after all replicas had started afresh, and that nobody has claimed the archive since.
+var ErrRestarted = errors.New("all replicas have restarted or had their clocks put back, and a clone from images of their disks would look the same. " +
+	"So later erasures and expiries wait at the archive's packs: " + TakeOver)
+
+// revisionAtRestart returns the catalog's revision at the first start afresh since an epoch, or 0 if there has been none.
+func (s *Store) revisionAtRestart(since uint64) (rev uint64, err error) {
+	var last uint64
+	err = s.eachOfKind(steady.Kind, func(e entry.Entry) error {
+		step, err := steady.Decode(e.Value)
+		last = step.Epoch
+		ranThrough := step.AfterMs > step.BeforeMs // Only a running replica can measure a leap forward.
+		if step.Epoch == since {
+			rev = 0
+		} else if rev == 0 && !ranThrough {
+			rev = e.Rev
+		}
+		return err
+	})
+	if last != s.Applied().Epoch { // Cluster version 1 records no steps, so any removal may be a later one.
+		rev = 1
+	}
+	return rev, err
+}
