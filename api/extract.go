@@ -28,6 +28,8 @@ type ManifestClaims struct {
 	UpTo uint64 `json:"up_to"`
 	Size uint64 `json:"size"`
 	Root string `json:"root"`
+	// BegunMs is the ledger's time when the search began. 0.6.0 gave none.
+	BegunMs int64 `json:"begun_ms,omitzero"`
 	// Count verdicts match, of those up to Next. Digest stands for their chains, and is empty if there are none.
 	Next   uint64 `json:"next"`
 	Count  uint64 `json:"count"`

@@ -247,6 +247,8 @@ func stillInLog(ctx context.Context, service *client.Client, earlier *api.Head) 
 type extract struct {
 	Selection
 	head tree.Head
+	// begun is when the search began, by its manifest.
+	begun time.Time
 	// count and digest are of the verdicts so far, as in a manifest.
 	count  uint64
 	digest string

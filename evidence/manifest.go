@@ -25,6 +25,9 @@ type Completeness struct {
 	Erased  uint64 `json:"erased,omitzero"`
 }
 
+// mostCheckpointAge is how long before its search an extract with no end of its own may end. It allows for retries.
+const mostCheckpointAge = time.Minute
+
 // A signedSearch reads the pages of an extract, and keeps the manifest of those so far.
 type signedSearch struct {
 	service  *client.Client
@@ -88,6 +91,7 @@ func (v *verification) checkManifest() error {
 	case m.Digest != x.digest:
 		return errors.New("the verdicts are not those that the manifest was signed for")
 	}
+	v.extract.begun = time.UnixMilli(m.BegunMs).UTC()
 	v.noteJump(m.UpTo, m.Size)
 	v.summary.Complete = &Completeness{UpTo: m.UpTo, At: time.UnixMilli(head.ReadMs).UTC(), Expired: m.Expired, Erased: m.Erased}
 	return nil
@@ -100,6 +104,21 @@ func (v *verification) requireComplete() error {
 		return fmt.Errorf("%w: nothing in it shows that it is complete", ErrIncomplete)
 	case c != nil && v.extract.To.After(c.At):
 		return fmt.Errorf("%w: it is complete only until %s, before its period ends", ErrIncomplete, c.At.Format(time.RFC3339))
+	case c != nil && v.extract.To.IsZero() && v.extract.begun.Sub(c.At) > mostCheckpointAge:
+		return fmt.Errorf("%w: it names no end and was made at %s, but is complete only until %s",
+			ErrIncomplete, v.extract.begun.Format(time.RFC3339), c.At.Format(time.RFC3339))
+	case v.completeUntil().Before(v.Until):
+		return fmt.Errorf("it is complete only until %s, and not until %s", v.completeUntil().Format(time.RFC3339), v.Until.Format(time.RFC3339))
 	}
 	return nil
+}
+
+// completeUntil returns the time at which a complete file ends.
+func (v *verification) completeUntil() time.Time {
+	if v.summary.Complete == nil {
+		return v.summary.CompleteAt
+	} else if !v.extract.To.IsZero() {
+		return v.extract.To
+	}
+	return v.summary.Complete.At
 }

@@ -34,6 +34,7 @@ func (s *service) routeExtracts(route func(string, func(*http.Request) (any, err
 		end, err := s.prover().FrontierAt(m.UpTo)
 		assert.NoError(s.t, err)
 		m.Next, m.Size, m.Root = m.After, end.Size, end.Head().Root.String()
+		m.BegunMs = s.nowMs
 		return verdict.ExtractPage(m, nil, s.ring)
 	})
 	route("/v1/audit/extract/next", func(r *http.Request) (any, error) {

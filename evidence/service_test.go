@@ -40,6 +40,8 @@ type service struct {
 	log     []ledger.Saved
 	fetches atomic.Int64
 	zones   *region.Zones
+	// nowMs is the ledger's time.
+	nowMs int64
 	// leastSeq is raised by a restore.
 	leastSeq uint64
 	// careless makes reads ignore the subject.
@@ -79,6 +81,7 @@ func (s *service) decided(at geo.Point, edits ...func(*challenge.Terms)) *record
 }
 
 func (s *service) head() (head ledger.Head) {
+	head.TimeMs = s.nowMs
 	if len(s.log) > 0 {
 		head.Seq, head.Chain = s.log[len(s.log)-1].Seq, s.log[len(s.log)-1].Chain
 	}

@@ -39,6 +39,8 @@ type VerifyOptions struct {
 	AllowIncomplete bool
 	// Complete also refuses the export of a single verdict, and overrides AllowIncomplete.
 	Complete bool
+	// Until, if set, is Complete, and also refuses a file that ends before then. Nothing in a file shows that it is the latest.
+	Until time.Time
 	// Lab accepts verdicts from a slowed map.
 	Lab bool
 	// Progress, if set, is told the last sequence number checked.

@@ -62,7 +62,7 @@ func (v *verification) finish() error {
 	if err == nil {
 		err = v.checkManifest()
 	}
-	if err == nil && (v.Complete || v.extract != nil && !v.AllowIncomplete) {
+	if err == nil && (v.Complete || !v.Until.IsZero() || v.extract != nil && !v.AllowIncomplete) {
 		err = v.requireComplete()
 	}
 	v.summary.Last, v.met[v.start.After] = v.at.seq, judged{link: link{place: place{v.start.After, v.start.Chain}}}

@@ -10,5 +10,5 @@
 
 **Test.** `TestAnExtractCannotBePassedOffAsAnEarlierReleases`, with a planted bug.
 
-**Open.** An extract with no `--to` still passes if its maker ended it early. Offline it cannot be told from an honest one that was made at that time, which `verify` prints. A fix needs the auditor to say up to when it must reach.
-`TestKnownAnExtractThatItsMakerEndedEarlyPasses` shows it.
+**An extract with no `--to`** passed if its maker gave it an old checkpoint. The manifest now has the time at which the search began, and `verify` refuses one that ends over a minute before that.
+One that was really made earlier, or by 0.6.0, cannot be told offline from an honest one, so the auditor says with `--until` how far it must reach. `TestAnExtractThatItsMakerEndedEarlyFails` shows both.

@@ -45,9 +45,13 @@ func (s *service) beginExtract(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	head, err := s.readHead(r)
+	if err != nil {
+		return nil, err
+	}
 	manifest := api.ManifestClaims{
 		Issuer: api.Issuer, Tenant: r.Tenant, Subject: query.Subject, Region: filter.Region, Context: filter.Context,
-		After: query.After, Next: query.After, UpTo: upTo[0], Size: end.Size, Root: end.Root.String(),
+		After: query.After, Next: query.After, UpTo: upTo[0], Size: end.Size, Root: end.Root.String(), BegunMs: head.TimeMs,
 	}
 	// ParseQuery has refused a time that is given and malformed.
 	manifest.From, _ = time.Parse(time.RFC3339, values.Get("from"))
