@@ -74,7 +74,10 @@ it needs --accept-loss, and otherwise exits with 3.`,
 					fmt.Fprintln(w, "No replica's list was given. Before you let clients in, repeat every erasure, revocation and hold since that time.")
 				}
 				if r.KeepAuthority {
-					fmt.Fprintf(w, "Move each of %s to its machine. Your verifiers, agents and clients keep their credentials. Upgrade any verifier that runs an earlier release.\n", made.Credentials("*"))
+					fmt.Fprintf(w, "Move each of %s to its machine. Your verifiers, agents and clients keep their credentials.\n", made.Credentials("*"))
+					if !r.KeepVersion {
+						fmt.Fprintln(w, "Upgrade any verifier that runs an earlier release.")
+					}
 					fmt.Fprintf(w, "%s has one more admin key.\n", made.AdminKeyFile)
 					return
 				}
@@ -88,6 +91,7 @@ it needs --accept-loss, and otherwise exits with 3.`,
 	flags.StringVar(&r.planFile, "plan", "", "JSON file that describes the new nodes; default: the backup's")
 	flags.StringVar(&r.Data, "data", "", "the first replica's data folder, which must be empty")
 	flags.BoolVar(&r.KeepAuthority, "keep-authority", false, "leave verifiers, agents and clients as they are; never after a theft, or in a rehearsal")
+	flags.BoolVar(&r.KeepVersion, "mid-upgrade", false, "with --keep-authority and a backup folder: an upgrade is not finished, so keep the backup's cluster version")
 	r.losses.addAuthority(command)
 	r.losses.add(command)
 	needFlags(command, "data")
@@ -142,6 +146,7 @@ func (r *recovering) fromArchive(cmd *cobra.Command, address, dir string) (made 
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), describeFetched(fetched))
 		r.fetchedAll = len(fetched.Faults) == 0
+		r.KeepVersion = r.KeepVersion || r.fetchedAll
 		made, err = r.fromFolder(cmd, folder, dir)
 		return err
 	})

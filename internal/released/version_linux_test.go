@@ -2,6 +2,7 @@ package released_test
 
 import (
 	"maps"
+	"os"
 	"slices"
 	"testing"
 
@@ -32,5 +33,23 @@ func TestDataFoldersReadTheSameOnceTheUpgradeIsFinished(t *testing.T) {
 		require.Equal(t, version.Newest, active)
 		c.start("c1")
 		sameAnswers(t, c)
+	})
+}
+
+func TestARecoveryDuringAnUpgradeKeepsTheClustersVersion(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		if c.release < "0.5.1" {
+			return
+		}
+		t := c.t
+		c.awaitAddresses()
+		before, _, err := credentials.Load(c.credentials("c1"))
+		require.NoError(t, err)
+		require.NoError(t, os.Rename(c.path("cluster"), c.path("old")))
+		c.must("recover", c.path("backup"), c.path("cluster"), "--credentials", c.path("old/nodes/c1"), "--data", c.path("new-data"),
+			"--accept-loss", "--keep-authority", "--mid-upgrade")
+		after, _, err := credentials.Load(c.credentials("c1"))
+		require.NoError(t, err)
+		require.Equal(t, before.Version.Active(), after.Version.Active())
 	})
 }

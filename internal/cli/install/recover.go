@@ -36,6 +36,9 @@ type Recovery struct {
 	// KeepAuthority leaves the backup's verifiers as they are, so that none of them, and no agent or client, is touched. It is off by
 	// default because only the operator knows that nothing was stolen, and that this is no rehearsal: see journal/continuous-backup.md.
 	KeepAuthority bool
+	// KeepVersion goes with KeepAuthority, and leaves the cluster at the backup's version, since its verifiers may still run an
+	// earlier release. The old cluster must not have finished an upgrade since the backup.
+	KeepVersion bool
 	// RequireStopped goes with KeepAuthority, and fails if one of the old replicas answers.
 	RequireStopped func(*ledger.Client) error
 	// Data is the first replica's data folder.
@@ -78,6 +81,9 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 	}
 	var err error
 	to := backup.Target{FS: vfs.Default, Dir: r.Data, Archive: r.Archive, Version: version.Newest, Removals: r.Removals, BeforeRemovals: CountWatched, Use: use}
+	if r.KeepAuthority && r.KeepVersion {
+		to.Version = 0
+	}
 	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, to, r.Progress)
 	return made, err
 }
