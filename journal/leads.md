@@ -41,7 +41,7 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | A restore cannot tell that a replica's list is an old copy | Run. With one current list of three, the erasure held. With all three old, 15 erased verdicts came back and `restore` exited with 0. Nothing that it is given then knows of the erasure. The manual says to repeat any change that is on no list. |
 | Wrong clocks make retention delete early | [Fixed](bugs/clocks-behind-expire.md). Run with two replicas of three behind, and held. |
 | One verdict that is dated ahead stops all later expiry | Run. [Fixed](bugs/future-date-stops-expiry.md), but for [a date that is only a little ahead](bugs/near-date-delays-expiry.md). |
-| A cluster that is started from copied disks erases in the real archive | [Fixed](bugs/clone-erases-in-archive.md). Run, and held. Images of a ledger that has not run since [remain open](bugs/clone-of-stopped-ledger.md). |
+| A cluster that is started from copied disks erases in the real archive | [Fixed](bugs/clone-erases-in-archive.md). Run, and held. Images of a ledger that has not run since [were fixed later](bugs/clone-of-stopped-ledger.md). |
 | An erased watched server comes back after a restore, and erased data stays in files that were moved aside | Fixed: [the server](bugs/erased-server-returns.md) and [the files](bugs/aside-outlives-erasure.md). Read. |
 | Erased or expired verdicts stay in the bucket | Fixed for [packs that no replica names](bugs/window-orphans.md) and [late uploads](bugs/late-put.md). Read. A hold's label and the hash of an erased name are still kept. |
 | Whoever can write to the bucket can make a verdict look redacted | Read. Still so, and such a key can delete it too. The threat model now says so. |

@@ -24,4 +24,4 @@ Applying the whole erasure to stray packs was weighed, and not built. A replica 
 ## Left
 
 - An older list brings back an API key if no record of its revocation survives. Nothing tells that from a key that was never revoked, so it is in the threat model.
-- A late expiry still misses such packs (`lab/known/late-removal-after-clocks-ahead.sh`). Applied whole, it would take every later verdict in them. The other limits of late removals have no test, and no fix was tried.
+- A late expiry missed such packs, which [has since been fixed](bugs/late-removal-after-clocks-ahead.md). Applied whole, it would take every later verdict in them. The other limits of late removals have no test, and no fix was tried.

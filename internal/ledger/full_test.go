@@ -190,3 +190,19 @@ func TestACoordinatorThatStartsBesideFullFollowersCanRead(t *testing.T) {
 		})
 	}
 }
+
+func TestFullDisksTakeTheEntryThatAnOperatorsReadNeeds(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.Client()
+		save(t, c, proposal(c, "north", "ann"))
+		setFree(200<<20, cluster.Nodes...)
+		for _, n := range cluster.Nodes {
+			awaitProblem(cluster, n, "the disk is full")
+		}
+		_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "reading/north/1", Value: []byte{1}}}})
+		require.NoError(t, err)
+		_, err = c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "tenant/south", Value: []byte{1}}}})
+		require.Error(t, err)
+	})
+}

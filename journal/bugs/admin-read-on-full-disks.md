@@ -6,8 +6,10 @@
 
 **Cause.** The entry that tells the tenant of the read is saved before the request's time limit starts, and within a turn that all operators share.
 
-**Fix.** The entry is saved before the request takes a turn, and has a request's time limit. The read then gets retry-later.
+**Fix.** That entry may use a full disk's reserve, so the read is served. It is also saved before the request takes a turn, and has a request's time limit. So a read gets retry-later, and holds up no other, if the ledger can save nothing at all, as with under 32 MiB free.
 
-**Cost.** None. The read is still not served while the entry cannot be saved, since the tenant must be told of it. The tenant's own keys go on reading.
+**Cost.** A few hundred bytes of the reserve an hour, for each key and tenant.
 
-**Test.** `TestAnAdminsReadIsAnsweredOnFullDisks`.
+**Wrong guesses.** That the time limit was enough. The tester's case wants the read served, as reads are promised on full disks.
+
+**Tests.** `TestFullDisksTakeTheEntryThatAnOperatorsReadNeeds` and `TestAnAdminsReadIsAnsweredOnFullDisks`.

@@ -7,5 +7,9 @@ The bucket keeps keyed 64-bit hashes of that shard's subjects and contexts, also
 
 **Cause.** A purge finds segments by their markers, which went with the segment. A new shard's put needs only that no such object exists.
 
-**Why it is open.** Listing every shard is too slow for each purge: by arithmetic ten years have over six million. Keeping retired markers as tombstones would add a listing for each to every purge.
+**Fix.** A replica remembers for a day or more the segments that it has deleted, and looks for their shards again, ever less often. That costs about five listings for each.
+
+**Test.** `TestAShardThatLandsAfterItsSegmentWasDeletedIsDeletedToo`.
+
+**What is left.** A replica forgets them when it restarts, and a shard can stay until the next look. Listing every shard is too slow for each purge: by arithmetic ten years have over six million.
 To cure it by hand, delete every version of each `shard-ID-*` object that has no `search-ID.*` beside it.

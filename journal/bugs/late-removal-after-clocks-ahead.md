@@ -10,6 +10,8 @@ A removal with the lost numbers then came on a late list, and took the new verdi
 **Fix.** From cluster version 2 a removal names its history, and a history's first epoch records each tenant's head. A removal from a list ends where the ledger's
 first later history begins. It keeps its whole extent for further restores. A server is erased again only as far as the ledger applied its erasure.
 
+An expiry that was cut down used to leave the verdicts with the future numbers in lost packs. It is now treated as [an erasure is](../review-late-lists.md): they leave the files that were moved aside, and a stray pack that has any holds the purge up until `replica stray-packs`. `TestALateExpiryReachesALostHistorysPacks` shows that.
+
 **Not chosen.** These were reasoned through, and not built.
 
 | Option | Why not |
@@ -21,7 +23,6 @@ first later history begins. It keeps its whole extent for further restores. A se
 **Limits,** by reading. Each needs such a jump or a wrong clock at a restore, and then a recovery that loses it.
 
 - Histories are still ordered by the clocks of the machines that began them.
-- An expiry that was cut down leaves the verdicts with the future numbers in stray packs and in packs that were moved aside. `replica stray-packs` finds the former. For erasures that [is fixed](../review-late-lists.md).
 - A running ledger takes no removal with such numbers from the archive's list. If that is the only list, and a watched server is erased again from it, that goes by the whole numbers.
 - Which enrolments are erased again still goes by the erasure's date.
 

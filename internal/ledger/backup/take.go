@@ -119,6 +119,9 @@ func (t *taker) finish(ctx context.Context) error {
 		unfound = t.findArchived(ctx)
 		err = t.purge(ctx)
 	}
+	if err == nil && unfound == nil && t.Complete {
+		err = t.dropEarlier()
+	}
 	t.Entries, t.Unpurged = t.manifest.Entries, t.Unpurged || t.snapshot.Rev < t.front.Purged
 	t.manifest.Source = FromLeader
 	if t.Complete {

@@ -220,3 +220,6 @@ type Member struct {
 	Verdicts  uint64 `json:"verdicts"`
 	DiskBytes uint64 `json:"disk_bytes"`
 }
+
+// ReadingKind is the kind of catalog entry that tells a tenant of an operator's read. A full disk still takes it.
+const ReadingKind = "reading"

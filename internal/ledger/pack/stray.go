@@ -66,7 +66,7 @@ func (f Folder) RequireNoneIn(ctx context.Context, info Info, p Purge, lost func
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case errors.Is(err, errStale):
-		return fmt.Errorf("%w: the stray pack %s may have erased verdicts of a lost history, so run `regioncheck replica stray-packs`", ErrKept, info.Name())
+		return fmt.Errorf("%w: the stray pack %s may have erased or expired verdicts of a lost history, so run `regioncheck replica stray-packs`", ErrKept, info.Name())
 	}
 	return err
 }

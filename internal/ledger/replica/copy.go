@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -66,7 +67,17 @@ func (e *engine) writeTogether(writes []consensus.Write, copied []byte) error {
 	noted := make(chan error, 1)
 	go func() { noted <- e.progress.noteWith(writes[len(writes)-1].Progress, copied) }()
 	err := e.writeLog(writes)
-	return errors.Join(err, <-noted)
+	err = errors.Join(err, <-noted)
+	e.progress.logged = err == nil
+	return err
+}
+
+// dropLoggedCopies is for a replica that was told to stop. Its credentials folder may now be copied or put aside, where no erasure reaches.
+func (e *engine) dropLoggedCopies() error {
+	if !e.progress.logged || !errors.Is(context.Cause(e.ctx), context.Canceled) {
+		return nil
+	}
+	return e.progress.dropCopies()
 }
 
 // finishWrite gives the log what it lacks of the note's copy, and then drops every copy, since the log may have an erasure by now.

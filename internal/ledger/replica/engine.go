@@ -160,7 +160,7 @@ func (e *engine) close() {
 	e.proposals.abandon()
 	e.turn.Unlock()
 	e.users.Wait()
-	if err := errors.Join(e.store.Close(), e.closeNotes()); err != nil {
+	if err := errors.Join(e.store.Close(), e.dropLoggedCopies(), e.closeNotes()); err != nil {
 		e.cfg.Log.Warn("closing the data folder", "error", err)
 	}
 }

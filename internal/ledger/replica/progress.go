@@ -23,6 +23,8 @@ type progress struct {
 	// unplaced is a copy that the log could not take at the start. It stays in the note until the log gains an entry, since
 	// a repair, or an operator who brings the right data folder back, may yet need it.
 	unplaced []byte
+	// logged says that the last write with a copy was synced to the log too.
+	logged bool
 	// cramped says that the file could not grow to hold copies.
 	cramped bool
 }

@@ -62,7 +62,7 @@ type proposals struct {
 
 // propose returns the outcome of a command once it is applied.
 func (e *engine) propose(kind entry.Kind, payload []byte) (store.Outcome, error) {
-	if e.lacksRoom() {
+	if e.lacksRoom() && !e.mayUseReserve(kind, payload) {
 		return store.Outcome{}, errNoRoom
 	}
 	p := &proposal{kind: kind, payload: payload, done: make(chan decision, 1)}

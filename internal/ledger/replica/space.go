@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,16 @@ func (r *Replica) full() bool { return r.free.Load() < reserve }
 // lacksRoom reports whether a leader must add no verdict or change to its log: its own disk is full, or too many others are.
 // An entry that they refuse holds up all later ones, and a coordinator that starts reads nothing until it has committed one.
 func (e *engine) lacksRoom() bool { return e.full() || e.measured.mostAreFull.Load() }
+
+// mayUseReserve reports whether a command tells a tenant of an operator's read, which cannot be served without it. There is at
+// most one an hour for each key and tenant, of a few hundred bytes.
+func (e *engine) mayUseReserve(kind entry.Kind, payload []byte) bool {
+	if kind != entry.KindTxn || e.free.Load() < leastFree {
+		return false
+	}
+	txn, _, err := entry.DecodeTxn(payload)
+	return err == nil && slices.ContainsFunc(txn.Put, func(kv entry.KV) bool { return strings.HasPrefix(kv.Key, entry.ReadingKind+"/") })
+}
 
 // countFull notes whether the voters that say that they are full leave no majority.
 func (e *engine) countFull() {

@@ -91,7 +91,7 @@ func (s *Segment) Retire(ctx context.Context, a pack.Archive) error { return s.m
 
 // Delete deletes every version of a retired segment's shards, and only then its markers.
 func (s *Segment) Delete(ctx context.Context, a pack.Archive) error {
-	if err := pack.DiscardAll(ctx, a, s.shardPrefix()); err != nil {
+	if err := s.DeleteShards(ctx, a); err != nil {
 		return err
 	}
 	for _, state := range []State{Ready, Begun, Retired} {
@@ -103,6 +103,11 @@ func (s *Segment) Delete(ctx context.Context, a pack.Archive) error {
 		return err
 	}
 	return nil
+}
+
+// DeleteShards deletes every version of a retired segment's shards.
+func (s *Segment) DeleteShards(ctx context.Context, a pack.Archive) error {
+	return pack.DiscardAll(ctx, a, s.shardPrefix())
 }
 
 // DeleteAll deletes as many as it can of some retired segments.

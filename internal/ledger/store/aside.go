@@ -109,14 +109,14 @@ func (p *pass) purgeAside(ctx context.Context) error {
 	}
 	s.opts.Log.Warn("purging damaged files that were moved aside; they keep only sound verdicts that are not erased or expired", "names", slices.Concat(names, segments))
 	for _, name := range names {
-		if err := p.newSalvager().folder(ctx, s.path(name)); err != nil {
+		if err := p.newSalvager(name).folder(ctx, s.path(name)); err != nil {
 			return fmt.Errorf("purge %s: %w", name, err)
 		}
 		if err := disklog.WriteFile(s.opts.FS, s.opts.FS.PathJoin(s.path(name), purgedFile), encodePurged(p.rev)); err != nil {
 			return err
 		}
 	}
-	salvager := p.newSalvager()
+	salvager := p.newSalvager("log")
 	for _, name := range slices.Sorted(slices.Values(segments)) {
 		if err := salvager.segment(ctx, s.opts.FS.PathJoin(s.path("log"), name)); err != nil {
 			return fmt.Errorf("purge %s: %w", name, err)

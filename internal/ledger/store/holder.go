@@ -117,7 +117,7 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 		return ErrCopied
 	case afresh && stood < quiet:
 		return ErrWatching
-	case held.Mark() == mark || held.Seldom && !afresh && stood < writeEvery:
+	case held.Mark() == mark || held.Seldom && !afresh && stood < writeEvery && (held.Ships || !p.Ships):
 		return nil
 	}
 	founding, err := p.store.Term(1)

@@ -57,6 +57,23 @@ func TestABucketThatLocksVersionsGainsFewOfTheHolder(t *testing.T) {
 	require.NoError(t, purger.Hold(t.Context(), time.Hour/seldom))
 }
 
+func TestAHolderInALockedBucketSaysAtOnceThatItsBackupHasCaughtUp(t *testing.T) {
+	archive, f := &packtest.Archive{Versioned: true}, newFixture(t)
+	f.opts.Archive = archive
+	archive.Locked.Store(true)
+	purger := f.NewPurger(new(sync.Mutex), in(0))
+	f.startEpoch(1)
+	for n := range int64(110) {
+		purger.Ships = n == 109
+		f.commit(saves(2 + n))
+		require.NoError(t, purger.Hold(t.Context(), time.Hour))
+	}
+	holder, err := pack.ReadHolder(t.Context(), archive)
+	require.NoError(t, err)
+	require.True(t, holder.Seldom)
+	require.True(t, holder.Ships, "or the next restart waits 15 minutes")
+}
+
 type addressed struct {
 	*packtest.Archive
 	address string

@@ -194,6 +194,9 @@ func (x *Indexer) build(ctx context.Context, snap *Snapshot, secret *search.Secr
 	lists, failures := make([][]search.Entry, len(batch)), make([]error, len(batch))
 	if err := parallel.Try(packsAtOnce, batch, func(i int, info **pack.Info) error {
 		lists[i], failures[i] = x.entriesOf(ctx, secret, *info, snap.Purged)
+		if pack.Lost(failures[i]) && x.Purger.store.ReadsUntil(ctx).HasExpired(*info) {
+			lists[i], failures[i] = nil, nil
+		}
 		if holdsUpOnlyItself(failures[i]) {
 			return nil
 		}

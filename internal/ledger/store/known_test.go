@@ -7,26 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
 
 // These tests show bugs that are open, so they fail. The scripts in lab/known play them.
-
-func TestALateExpiryReachesALostHistorysPacks(t *testing.T) {
-	l := newForcedLedger(t, nil)
-	l.startAt(aheadMs)
-	l.save(entry.KindSave, "ann ahead")
-	expiry := l.removalOfAll()["expiry"]
-	l.purge(erasureOf("nobody", expiry.UpTo))
-	l.timeMs = recoveredMs
-	l.force()
-	l.startAt(recoveredMs)
-	l.takeLate(expiry)
-	l.wait()
-	require.NoError(t, shrink(t.Context(), l.Store))
-	require.Empty(t, l.left())
-}
 
 func TestAPackThatIsPutBackPurgedLeavesNoContextInTheIndex(t *testing.T) {
 	l := newIndexed(t)
@@ -39,25 +23,4 @@ func TestAPackThatIsPutBackPurgedLeavesNoContextInTheIndex(t *testing.T) {
 	l.archive.Objects.Store(info.Name(), without(t, "bettor 4.", info, whole))
 	require.NoError(t, l.settle())
 	l.requireForgotten()
-}
-
-func TestAShardThatLandsAfterItsSegmentWasDeletedIsDeletedToo(t *testing.T) {
-	l := newIndexed(t)
-	l.fill(leastIndexed)
-	require.NoError(t, l.settle())
-	shards, err := l.archive.List(t.Context(), "shard-")
-	require.NoError(t, err)
-	late, err := pack.ReadObject(t.Context(), l.archive, shards[0])
-	require.NoError(t, err)
-	l.remove("", 3) // An expiry has the segment made again.
-	require.NoError(t, l.settle())
-	_, kept := l.archive.Objects.LoadOrStore(shards[0], late)
-	if kept {
-		t.Fatal("the segment was not deleted")
-	}
-	l.remove("bettor 4.", len(l.wagers))
-	require.NoError(t, l.settle())
-	left, err := l.archive.ListVersions(t.Context(), "shard-")
-	require.NoError(t, err)
-	require.NotContains(t, left, shards[0])
 }

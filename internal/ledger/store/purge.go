@@ -108,11 +108,11 @@ func (p *Purger) whole(upTo uint64) pack.Purge {
 	return pack.Purge{Removals: pack.NewRemovals(due), Due: due}
 }
 
-// wholeErasures returns the erasures that whole leaves cut down, as they were made.
-func (p *Purger) wholeErasures(upTo uint64) pack.Purge {
+// wholeRest returns the removals that whole leaves cut down, as they were made.
+func (p *Purger) wholeRest(upTo uint64) pack.Purge {
 	var due []entry.Removal
 	for _, r := range p.removals.Between(0, upTo) {
-		if !r.Expiry() && r.WholeUpTo >= r.Rev {
+		if r.WholeUpTo >= r.Rev {
 			due = append(due, r.Whole())
 		}
 	}

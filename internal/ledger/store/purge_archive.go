@@ -110,7 +110,7 @@ func (j job) purgeStray(ctx context.Context, stray pack.Info) error {
 	if err := j.packs.PurgeStray(ctx, stray, purge); err != nil {
 		return err
 	}
-	return j.packs.RequireNoneIn(ctx, stray, j.wholeErasures(j.rev), j.pastHead)
+	return j.packs.RequireNoneIn(ctx, stray, j.wholeRest(j.rev), j.pastHead)
 }
 
 // A visit is what a pass has to do for one pack.

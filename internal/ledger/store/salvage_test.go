@@ -77,10 +77,12 @@ func (l *forcedLedger) wait() {
 	}
 }
 
-func (l *forcedLedger) purge(r entry.Removal) {
+func (l *forcedLedger) purge(r entry.Removal) { require.NoError(l.t, l.tryPurge(r)) }
+
+func (l *forcedLedger) tryPurge(r entry.Removal) error {
 	l.remove(r)
 	l.wait()
-	require.NoError(l.t, shrink(l.t.Context(), l.Store))
+	return shrink(l.t.Context(), l.Store)
 }
 
 const laterHistory = entry.History(18e11)
@@ -227,7 +229,12 @@ func TestAnExpiryThatWasCutDownStillReachesStrayPacks(t *testing.T) {
 		l.save(entry.KindSave, "ann lost", "bob lost")
 		l.purge(erasureOf("nobody", 2))
 		require.NoError(t, l.disk.RemoveAll(l.force()))
-		l.purge(entry.Removal{ID: "expiry", Tenant: "north", WholeUpTo: upTo})
+		err := l.tryPurge(entry.Removal{ID: "expiry", Tenant: "north", WholeUpTo: upTo})
+		if upTo == 1 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, pack.ErrKept, "what stays must not count as purged")
+		}
 		require.Equal(t, left, l.leftIn(packtest.Stored{}.AddArchive(t, archive)))
 	}
 }
