@@ -1497,6 +1497,11 @@ paths:
       tags: [operator]
       summary: The nodes
       security: [{apiKey: [monitor]}]
+      parameters:
+        - name: archived
+          in: query
+          description: Answer only once the ledger's archive, if any, has all that has been revoked so far, such as the keys that a rotation retired.
+          schema: {type: boolean}
       responses:
         '200':
           description: OK
@@ -2579,6 +2584,7 @@ components:
         up_to: {type: integer, format: int64, minimum: 0}
         size: {type: integer, format: int64, minimum: 0, description: That of the log's tree at up_to.}
         root: {type: string, description: That of the same tree.}
+        begun_ms: {type: integer, format: int64, description: The ledger's time when the search began.}
         next: {type: integer, format: int64, minimum: 0, description: The last seq that has been searched.}
         count: {type: integer, format: int64, minimum: 0}
         digest:

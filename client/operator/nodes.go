@@ -32,6 +32,11 @@ func (c *Client) Nodes(ctx context.Context) ([]api.Node, error) {
 	return answer[[]api.Node](ctx, c, http.MethodGet, "/v1/nodes", nil)
 }
 
+// ArchivedNodes is Nodes, but succeeds only once the ledger's archive, if any, has all that has been revoked so far.
+func (c *Client) ArchivedNodes(ctx context.Context) ([]api.Node, error) {
+	return answer[[]api.Node](ctx, c, http.MethodGet, "/v1/nodes?archived=true", nil)
+}
+
 // Invite returns a token with which one machine can join. It needs an admin key, as do the calls below.
 func (c *Client) Invite(ctx context.Context, invitation api.Invitation) (api.JoinToken, error) {
 	return answer[api.JoinToken](ctx, c, http.MethodPost, "/v1/join-tokens", &invitation)

@@ -149,6 +149,9 @@ func rotateNode(cmd *cobra.Command, service *operator.Client, name string, force
 		}
 		return err
 	})
+	if err == nil {
+		_, err = service.ArchivedNodes(ctx)
+	}
 	return node, err
 }
 

@@ -57,13 +57,14 @@ func TestNothingThatTakesARightAwaySucceedsWithoutTheArchive(t *testing.T) {
 		c.refused(3, unarchived, "join", replaced, "--token-file", token)
 		_, _, err := credentials.Load(replaced)
 		require.NoError(t, err)
-		c.refused(4, unarchived, "fleet", "enrol", servers(), "--tenant", tenant)
 		c.refused(4, unarchived, "audit", "holds", "add", "--subject", "bob", "--tenant", tenant)
 		for _, line := range []string{
 			"api-keys revoke " + leaked.ID,
 			"tenants close east",
 			"nodes revoke-token v6",
 			"verifiers revoke v8",
+			"nodes rotate l1",
+			"fleet enrol --tenant northline " + servers(),
 			"fleet change web --tenant northline --key " + newKey(),
 			"fleet remove web --tenant northline",
 			"audit erase --subject alice --yes --tenant northline",

@@ -115,6 +115,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, keepList)()
 	defer background(ctx, p.registry.KeepBackupKey)()
 	defer background(ctx, p.catalog.KeepExpiringKeys)()
+	defer background(ctx, p.registry.KeepExpiringTokens)()
 	defer background(ctx, func(ctx context.Context) {
 		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, p.catalog.RedoBorders, p.catalog.RedoZones, p.catalog.RedoTenants,
 			func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
@@ -176,6 +177,7 @@ func (n *node) newParts(client datedLedger, newCatalog func(catalog.Store) *cata
 	p.registry = &enrol.Registry{Name: n.id.Name, Catalog: p.catalog, Decrypt: func(encrypted *keyring.Encrypted) (*keyring.Keys, error) {
 		return encrypted.Decrypt(n.id.Name, n.keeper.state.Load().Secrets)
 	}}
+	p.registry.Replicas = client.Status
 	return p
 }
 

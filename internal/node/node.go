@@ -18,6 +18,7 @@ import (
 
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	Data string
 	// Window, such as 2GiB, is how much of its log a replica keeps unpacked. Archive is the URL of its bucket. Both may be empty.
 	Window, Archive string
+	// Bucket, if set, stands in for Archive. It is for tests in fake time, which cannot reach a URL.
+	Bucket pack.Archive
 
 	Listen          string
 	ListenNodes     string

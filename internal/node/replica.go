@@ -30,7 +30,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		return err
 	}
 	r, err := replica.Start(replica.Config{
-		Window: window, Archive: bucket,
+		Window: window, Archive: cmp.Or(n.Bucket, bucket),
 		Identity: n.id, Dir: n.Data, Credentials: n.Credentials, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
 		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn,
 		Spare:  func() bool { return n.keeper.state.Load().Spec.Spare },

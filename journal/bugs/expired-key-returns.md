@@ -8,6 +8,8 @@
 
 **Fix.** Within a second, a coordinator marks the key as expired, once its own clock agrees with the ledger's.
 
-**Cost.** If both clocks are ahead, a key ends early and for good. Join tokens still go by the time alone.
+**Cost.** If both clocks are ahead, a key ends early and for good.
+
+Join tokens of nodes and of fleets had the same fault. The same code now deletes them, which `TestAnExpiredTokenStaysRefusedWhenTheClocksGoBack` shows.
 
 **Test.** `TestAKeyExpiresForGoodOnlyByTwoClocks` and `TestAKeyThatHasExpiredStaysRefusedWhenTheClocksGoBack`.

@@ -8,7 +8,7 @@
 
 **Fix.** The catalog judges a change by what it lists, and a new kind of redo waits unless it is named as routine. A route now asks only for repeats that write nothing. A `join` that replaces a node writes its credentials and exits with 3, so that a cluster can still be mended.
 
-**Cost.** Those commands get retry-later while the bucket is down. `nodes rotate` does not wait, nor does a second `fleet enrol` of the same keys.
+**Cost.** Those commands get retry-later while the bucket is down. So do `nodes rotate`, which waits once the node has retired its old keys, and a `fleet enrol` that states a known server's key, since it may be a repeat.
 
 **Test.** `TestNothingThatTakesARightAwaySucceedsWithoutTheArchive`.
 

@@ -29,9 +29,7 @@ var redoEffects = map[string]effect{
 	// A node's new join token withdraws the one before, and every recovery ends them all.
 	"nodetoken": routine,
 
-	// The ledger may be running on that very node, and on those keys.
-	"node": restricting, "noderotation": restricting,
-
+	"node": revoking, "noderotation": revoking,
 	"sharedkey": revoking, "agentkeys": revoking, "fleettoken": revoking, "closure": revoking,
 	"recoverykey": revoking, "auditkey": revoking, "countries": revoking,
 }
@@ -43,9 +41,6 @@ func effectOf(w entry.Write) effect {
 	switch kind, id, _ := strings.Cut(w.Key, "/"); kind {
 	case redoKind:
 		name, _, _ := strings.Cut(id, "/")
-		if name == "node" && revokesVerifier(w) {
-			return revoking
-		}
 		if known, found := redoEffects[name]; found {
 			return known
 		}
@@ -64,17 +59,6 @@ func effectOf(w entry.Write) effect {
 		}
 	}
 	return routine
-}
-
-// revokesVerifier tells that from the other ends of a node.
-func revokesVerifier(w entry.Write) bool {
-	type ended struct {
-		Value struct {
-			Revoked bool `json:"revoked"`
-		} `json:"value"`
-	}
-	node, err := decode[ended](w.Value)
-	return err == nil && node.Value.Revoked
 }
 
 // OnlyRevokes reports whether a listed write ends or replaces a right, and adds none.

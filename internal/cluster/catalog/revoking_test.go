@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/version"
-	"regioncheck/internal/ledger/entry"
 )
 
 func (b borders) change(edit func(*Tx)) {
@@ -89,7 +88,7 @@ func TestAKeyExpiresForGoodOnlyByTwoClocks(t *testing.T) {
 		APIKeys.Put(tx, "lasting", APIKey{})
 	})
 	b.store.Ahead = 2 * time.Hour
-	require.NoError(t, b.Update(t.Context(), expireKeys))
+	require.NoError(t, b.Update(t.Context(), keyExpiry.end))
 	for id, key := range APIKeys.All(b.Snapshot(), "") {
 		require.Equal(t, id == "past", key.Expired, id)
 	}
@@ -112,11 +111,4 @@ func TestRevokedKeysMakeRoomForNewOnes(t *testing.T) {
 	}
 	require.NoError(t, create("new"))
 	require.ErrorContains(t, create("one too many"), "not revoked")
-}
-
-func TestNoNodeThatTheLedgerMayRunOnIsEndedOnTheArchivesWord(t *testing.T) {
-	for value, taken := range map[string]bool{`{"name":"l3"}`: false, `{"name":"v1","revoked":true}`: true} {
-		ended := entry.Write{Key: "redo/node/1/a", Value: []byte("\x01" + `{"what":"ended a node","value":` + value + "}")}
-		require.Equal(t, taken, OnlyRevokes(ended))
-	}
 }

@@ -99,8 +99,8 @@ func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *key
 func (r *Registry) Redo(ctx context.Context) error {
 	return errors.Join(
 		r.RedoRotations(ctx),
-		endedNodes.Run(ctx, r.Catalog, r.endNode),
-		rotatedNodes.Run(ctx, r.Catalog, r.endRetiredKeys),
+		endedNodes.Run(ctx, r.Catalog, func(tx *catalog.Tx, ended endedNode) error { return r.endNode(ctx, tx, ended) }),
+		rotatedNodes.Run(ctx, r.Catalog, func(tx *catalog.Tx, rotated Node) error { return r.endRetiredKeys(ctx, tx, rotated) }),
 		withdrawnTokens.Run(ctx, r.Catalog, r.endBearer),
 		revokedKeys.Run(ctx, r.Catalog, r.revokeKey),
 		auditKeys.Run(ctx, r.Catalog, r.replaceAuditKey), // A new audit key has not endorsed the keys that were revoked before it.
@@ -108,14 +108,53 @@ func (r *Registry) Redo(ctx context.Context) error {
 	)
 }
 
+const (
+	errOwnNode       = catalog.UnfinishedError("this coordinator is that node, so only another can end it: add one")
+	errNeededReplica = catalog.UnfinishedError("the ledger would have no majority without that replica: mend or replace the others")
+)
+
+// checkSpared puts off the end of a node that the cluster runs on. A force may have been made on the very node that the lost change ended.
+func (r *Registry) checkSpared(ctx context.Context, tx *catalog.Tx, node *Node) error {
+	if node.Spec.Name == r.Name {
+		return errOwnNode
+	} else if node.Role() != identity.Ledger {
+		return nil
+	}
+	status, err := r.Replicas(ctx)
+	if err != nil {
+		return err
+	}
+	var voters, left int
+	var votes bool
+	for _, m := range status.Members {
+		if m.Learner {
+			continue
+		}
+		voters++
+		_, enrolled := Nodes.Read(tx, m.Name) // One that has just been ended still answers.
+		if m.Name == node.Spec.Name {
+			votes = true
+		} else if enrolled && m.Up && !m.Recovering && !m.Excluded && m.Problem == "" {
+			left++
+		}
+	}
+	if votes && left <= voters/2 {
+		return errNeededReplica
+	}
+	return nil
+}
+
 // endNode ends the node whatever certificates and keys it has been given since, and leaves any successor.
-func (r *Registry) endNode(tx *catalog.Tx, ended endedNode) error {
+func (r *Registry) endNode(ctx context.Context, tx *catalog.Tx, ended endedNode) error {
 	node, err := Read(tx, ended.Name)
 	switch member := err == nil; {
 	case member && node.Joined == ended.Joined && ended.Revoked:
 		_, err := r.RevokeVerifier(tx, ended.Name)
 		return err
 	case member && node.Joined == ended.Joined:
+		if err := r.checkSpared(ctx, tx, &node); err != nil {
+			return err
+		}
 		return r.Remove(tx, node)
 	}
 	// The node's entry is right, but the fleet or the keyring may still have the key of the one that ended.
@@ -143,13 +182,16 @@ const errOwnKeys = catalog.UnfinishedError("this coordinator runs on the retired
 
 // endRetiredKeys gives a node the keys that a lost rotation left it with. Any that it has got since the recovery were
 // earned with the retired ones.
-func (r *Registry) endRetiredKeys(tx *catalog.Tx, rotated Node) error {
+func (r *Registry) endRetiredKeys(ctx context.Context, tx *catalog.Tx, rotated Node) error {
 	node, found := Nodes.Read(tx, rotated.Spec.Name)
 	switch {
 	case !found || node.Joined != rotated.Joined || slices.Contains(node.Rotations, rotated.Rotations[len(rotated.Rotations)-1]):
 		return nil
 	case node.Spec.Name == r.Name:
 		return errOwnKeys
+	}
+	if err := r.checkSpared(ctx, tx, &node); err != nil {
+		return err
 	}
 	node.Certificates = slices.Clone(node.Certificates)
 	revoke(tx, &node, func(c Certificate) bool { return c.Fingerprint != rotated.InUse.Fingerprint })

@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
@@ -25,6 +26,8 @@ type Registry struct {
 	Catalog *catalog.Catalog
 	// Decrypt opens this coordinator's copy of the keyring.
 	Decrypt func(*keyring.Encrypted) (*keyring.Keys, error)
+	// Replicas returns the ledger's status. Only Redo needs it.
+	Replicas func(context.Context) (ledger.Status, error)
 
 	opened   atomic.Pointer[opened]
 	board    atomic.Pointer[board]

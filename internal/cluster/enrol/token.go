@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -77,6 +78,11 @@ func (r *Registry) works(s *catalog.Snapshot, id string, t *token) bool {
 		}
 	}
 	return true
+}
+
+// KeepExpiringTokens deletes each join token whose time has come, until ctx ends.
+func (r *Registry) KeepExpiringTokens(ctx context.Context) {
+	catalog.Expiry[token]{Kind: tokens, At: func(t *token) time.Time { return t.Expires }}.Keep(ctx, r.Catalog)
 }
 
 // guardMaker makes the ledger refuse the change if the maker's revocation is saved first.

@@ -21,6 +21,9 @@ func (s *service) nodes(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.URL.Query().Get("archived") == "true" { // A node retires its old keys at a check-in, which no caller waits for.
+		r.AnswerOnceArchived()
+	}
 	var nodes []api.Node
 	heard := s.heardByAll(r.Context(), snapshot)
 	for _, node := range enrol.Nodes.All(snapshot, "") {

@@ -74,6 +74,9 @@ func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) 
 			names[item.Name], keys[item.Key] = item.where, item.where
 			c.stated[item.Name] = optional(item.keepsInterval, item.keepsAddresses, item.keepsLabels, item.Data == "")
 			known := c.get(item.Name) != nil
+			if known && item.Key != "" { // This may repeat a request that replaced the key.
+				r.AnswerOnceArchived()
+			}
 			changed, err := c.put(item.over(c.get(item.Name)))
 			if problem, ok := errors.AsType[*api.Problem](err); ok {
 				problem.Detail = item.where + ": " + problem.Detail

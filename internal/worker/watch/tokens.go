@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"path"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -14,6 +15,8 @@ var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quo
 	Audited(api.ChangeJoinToken, func(id string, token *api.FleetToken) catalog.Shown {
 		return catalog.Shown{Tenant: path.Dir(id), Name: token.ID, Value: token}
 	})
+
+var tokenExpiry = catalog.Expiry[api.FleetToken]{Kind: tokens, At: func(token *api.FleetToken) time.Time { return token.ExpiresAt }}
 
 const tokenPrefix = "rcf"
 

@@ -123,6 +123,7 @@ func (s *Service) Run(ctx context.Context, ready func() bool) {
 	jobs.Go(func() { s.every(ctx, time.Second, ready, "finish a list", (&finisher{Service: s}).tick) })
 	jobs.Go(func() { s.every(ctx, followEvery, ready, "follow verdicts", s.followAll) })
 	jobs.Go(func() { s.Catalog.KeepRedoing(ctx, s.Log, s.Redo) })
+	jobs.Go(func() { tokenExpiry.Keep(ctx, s.Catalog) })
 	jobs.Wait()
 }
 
