@@ -45,9 +45,9 @@ type removalTarget struct {
 // newSalvager is for the named folder of files that were moved aside. No ledger reads those, so in doubt an erasure applies.
 // An expiry applies whole only in the history that made it, since it would take all verdicts of a later one.
 func (p *pass) newSalvager(folder string) *salvager {
-	due := append(p.whole(p.rev).Due, slices.DeleteFunc(p.wholeRest(p.rev).Due, func(r entry.Removal) bool {
+	due := slices.Concat(p.whole(p.rev).Due, slices.DeleteFunc(p.wholeRest(p.rev).Due, func(r entry.Removal) bool {
 		return r.Expiry() && !strings.HasPrefix(folder, asidePrefix(r.MadeIn))
-	})...)
+	}))
 	s := &salvager{
 		disk: p.store.opts.FS, ledger: p.snap, purge: pack.Purge{Removals: pack.NewRemovals(due), Due: due},
 		removals: map[removalTarget][]entry.Removal{}, madeAtRev: map[string]uint64{}, madeAtEntry: map[string]entry.Position{},
