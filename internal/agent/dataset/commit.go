@@ -113,7 +113,7 @@ func begin(path string, h header) (x *Index, done uint64, err error) {
 
 func (x *Index) write(ctx context.Context, v *volume, seen *variety, done uint64, progress Progress) (Summary, error) {
 	s, err := x.scan(ctx, v, seen, done, progress, func(first uint64, nodes []byte) error {
-		if err := seen.save(x.file.Name() + sampleSuffix); err != nil {
+		if err := seen.save(x.file.Name()+sampleSuffix, first+uint64(len(nodes)/dataproof.HashSize)); err != nil {
 			return err
 		}
 		_, err := x.file.WriteAt(nodes, x.levels[0]+int64(first)*dataproof.HashSize)
@@ -216,7 +216,9 @@ func (x *Index) hashPiece(v *volume, firstGroup uint64, nodes []byte, seen *vari
 	defer groups.Put(g)
 	first := firstGroup * groupBlocks
 	piece, err := v.readBlocks(first, pieceGroups*groupBlocks, &g.buffers)
-	seen.add(piece)
+	if firstGroup >= seen.resumed {
+		seen.add(piece)
+	}
 	for blocks := range slices.Chunk(piece, groupBytes) {
 		level := g.leaves(x.cipher, first, blocks)
 		for len(level) > 1 {
