@@ -20,6 +20,9 @@ const (
 	pingWait = time.Second
 	// avoidFor is how long UDP is avoided after it has cut exchanges short, from the next challenge on.
 	avoidFor = time.Minute
+	// proxyAfter is how long a prover that keeps its address goes without UDP before it uses a proxy. By then the service has
+	// recorded the loss, if it is its own.
+	proxyAfter = 12 * time.Second
 )
 
 // experience is what earlier challenges have shown of this machine's network.
@@ -30,6 +33,9 @@ type experience struct {
 	// cutShort is set when exchanges over UDP begin but do not finish, as with some firewalls. Pings cannot show that.
 	cutShort   bool
 	avoidUntil time.Time
+	// hadUDP says that UDP has served a challenge. firstTry is when the first challenge after the last such began.
+	hadUDP   bool
+	firstTry time.Time
 }
 
 var network experience
@@ -67,6 +73,23 @@ func (e *experience) noteCutShort() {
 	e.cutShort = true
 }
 
+func (e *experience) noteUDP() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.hadUDP = true
+	e.firstTry = time.Time{}
+}
+
+// expectsUDP is for a challenge that is about to start. It reports whether UDP has worked, and has not been failing for long.
+func (e *experience) expectsUDP(now time.Time) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.firstTry.IsZero() {
+		e.firstTry = now
+	}
+	return e.hadUDP && now.Sub(e.firstTry) < proxyAfter
+}
+
 // recall is for a challenge that is about to start.
 func (e *experience) recall(now time.Time) (trusted udpRoute, avoidUDP bool) {
 	e.mu.Lock()
@@ -83,12 +106,18 @@ func (p Prover) order(challenge *api.Challenge, signer *keySigner, versions [][]
 	var udp, webSockets []route
 	for _, addrs := range versions {
 		udp = append(udp, func(ctx context.Context, claim func() bool) ([][]byte, error) {
-			return p.overUDP(ctx, challenge, signer, addrs, claim)
+			reports, err := p.overUDP(ctx, challenge, signer, addrs, claim)
+			if p.KeepAddress && countMeasured(reports) >= api.MinVerifiers {
+				network.noteUDP()
+			}
+			return reports, err
 		})
 	}
-	if slices.ContainsFunc(challenge.Verifiers, func(t api.Target) bool { return t.WebSocket != "" }) {
+	// WebSockets time only the key, so they would spend the passes of a proof of data and show that it lacks its data.
+	if challenge.Data == "" && slices.ContainsFunc(challenge.Verifiers, func(t api.Target) bool { return t.WebSocket != "" }) {
+		byProxy := !p.KeepAddress || !network.expectsUDP(time.Now())
 		webSockets = append(webSockets, func(ctx context.Context, claim func() bool) ([][]byte, error) {
-			return p.overWebSockets(ctx, challenge, challenge.Verifiers, signer, claim, true), nil
+			return p.overWebSockets(ctx, challenge, challenge.Verifiers, signer, claim, byProxy), nil
 		})
 	}
 	usual := slices.Concat(udp, webSockets)
@@ -96,7 +125,7 @@ func (p Prover) order(challenge *api.Challenge, signer *keySigner, versions [][]
 		return usual, nil
 	}
 	trusted, avoidUDP := network.recall(time.Now())
-	canLeaveUDP := len(webSockets) > 0 && challenge.Data == ""
+	canLeaveUDP := len(webSockets) > 0
 	if avoidUDP && canLeaveUDP {
 		return webSockets, udp
 	}

@@ -38,6 +38,9 @@ type Prover struct {
 	RootCAs  *x509.CertPool
 	// Data answers a challenge that names a commitment, over UDP. Without it such a challenge cannot be confirmed.
 	Data Data
+	// KeepAddress is for a watched server, which is flagged if it is seen at a proxy's address. Once UDP has worked, no
+	// proxy is used until UDP has failed for 12 s.
+	KeepAddress bool
 }
 
 // Measure is Prover.Measure with the default settings.

@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/prover"
 )
 
 func (a *app) agentCommand() *cobra.Command {
@@ -57,7 +58,7 @@ standard error.`,
 			running := &agent.Agent{
 				Service: service, Tenant: tenant, Name: name, Key: sig.NewSigner(key), JoinToken: token,
 				Measure: func(ctx context.Context, c *api.Challenge) ([][]byte, error) {
-					return a.measure(ctx, cmd, c, key, func(err error) { log.Warn("cannot prove the data", "error", err) })
+					return a.measure(ctx, cmd, prover.Prover{KeepAddress: true}, c, key, func(err error) { log.Warn("cannot prove the data", "error", err) })
 				},
 				Log: log,
 			}

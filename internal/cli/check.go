@@ -14,6 +14,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/decision"
+	"regioncheck/prover"
 )
 
 func (a *app) checkCommand() *cobra.Command {
@@ -143,7 +144,7 @@ The exit code is 0 only for CONFIRMED, clear of any exclusion zones.`,
 }
 
 func (a *app) prove(cmd *cobra.Command, challenge *api.Challenge, key ed25519.PrivateKey) (api.Submission, error) {
-	reports, err := a.measure(cmd.Context(), cmd, challenge, key, func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "regioncheck:", err) })
+	reports, err := a.measure(cmd.Context(), cmd, prover.Prover{}, challenge, key, func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "regioncheck:", err) })
 	return api.Submission{Token: challenge.Token, Reports: reports, WithEvidence: true}, err
 }
 

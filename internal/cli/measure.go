@@ -25,8 +25,7 @@ func (a *app) caFile() (file string, lasting bool) {
 
 // measure is prover.Measure. Trouble with the data is only a warning, so that a verdict tells the tenant of it. A
 // verifier's WebSocket may show a public certificate or one of the cluster's.
-func (a *app) measure(ctx context.Context, cmd *cobra.Command, challenge *api.Challenge, key ed25519.PrivateKey, warn func(error)) ([][]byte, error) {
-	var p prover.Prover
+func (a *app) measure(ctx context.Context, cmd *cobra.Command, p prover.Prover, challenge *api.Challenge, key ed25519.PrivateKey, warn func(error)) ([][]byte, error) {
 	if file, lasting := a.caFile(); lasting {
 		if p.RootCAs, _ = x509.SystemCertPool(); p.RootCAs == nil {
 			p.RootCAs = x509.NewCertPool()
