@@ -50,14 +50,16 @@ func (m *Monitor) LostUDP(verifiers []string, within time.Duration) (ago time.Du
 	return ago
 }
 
-// AnyLostUDP reports whether some verifier has been without UDP within some time before now.
-func (m *Monitor) AnyLostUDP(within time.Duration) bool {
-	for _, value := range m.verifiers.Range {
+// WithoutUDP returns the verifiers that have been so within some time before now, each with how long ago that began.
+// It looks back as far as LostUDP does.
+func (m *Monitor) WithoutUDP(within time.Duration) map[string]time.Duration {
+	all := map[string]time.Duration{}
+	for name, value := range m.verifiers.Range {
 		if l := value.(*Verifier).loss.Load(); l != nil && time.Since(l.until) <= within {
-			return true
+			all[name.(string)] = min(time.Since(l.from), within+noticeLimit)
 		}
 	}
-	return false
+	return all
 }
 
 func later(a, b time.Time) time.Time {

@@ -29,9 +29,9 @@ func TestALossOfUDPIsDatedFromTheLastGoodTestOfTheSecondVerifier(t *testing.T) {
 		m.publish(t.Context(), map[string]*finding{"a": {}, "b": {}})
 		time.Sleep(4 * time.Second)
 		assert.Equal(t, 11*time.Second, m.LostUDP(all, 5*time.Second), "it is over")
-		assert.True(t, m.AnyLostUDP(5*time.Second))
+		assert.Equal(t, map[string]time.Duration{"a": noticeLimit + 4*time.Second, "b": 11 * time.Second}, m.WithoutUDP(5*time.Second))
 		assert.Zero(t, m.LostUDP(all, time.Second))
-		assert.False(t, m.AnyLostUDP(time.Second))
+		assert.Empty(t, m.WithoutUDP(time.Second))
 
 		lose("c", time.Hour)
 		time.Sleep(time.Minute)

@@ -19,6 +19,9 @@ func answersOf(rec *record.Record, momentMs int64) *state.Answers {
 	answers := &state.Answers{MomentMs: momentMs, Slow: map[string]uint8{}}
 	for i, m := range rec.Measurements {
 		verifier := rec.Challenge.Picks[i].Verifier
+		if report, valid := m.ValidReport(); valid && !isAnchor(rec, report) {
+			answers.Marginal = append(answers.Marginal, verifier)
+		}
 		switch report, counted := countingReport(m); {
 		case m.Health != "":
 		case counted:
@@ -38,13 +41,19 @@ func countingReport(m record.Measurement) (wire.Report, bool) {
 	return report, valid && m.Discard == "" && report.Limit > 0
 }
 
+func spare(r wire.Report) time.Duration { return r.Limit - r.RTT }
+
+// isAnchor reports whether a report's disc lay inside the region.
+func isAnchor(rec *record.Record, r wire.Report) bool {
+	const roundingKm = 1
+	return r.Limit > 0 && judge.RadiusKm(spare(r), rec.Challenge.Speed, roundingKm) >= dataproof.MarginKm
+}
+
 // bestAnchors returns the two verifiers, of those whose discs lay inside the region, that had the most time to spare.
 func bestAnchors(rec *record.Record) (names state.Witnesses) {
-	const roundingKm = 1
 	var anchors []wire.Report
-	spare := func(r wire.Report) time.Duration { return r.Limit - r.RTT }
 	for _, m := range rec.Measurements {
-		if r, counted := countingReport(m); counted && judge.RadiusKm(spare(r), rec.Challenge.Speed, roundingKm) >= dataproof.MarginKm {
+		if r, counted := countingReport(m); counted && isAnchor(rec, r) {
 			anchors = append(anchors, r)
 		}
 	}

@@ -18,7 +18,8 @@ import (
 // report is what a verifier validly said of a server.
 type report struct {
 	followup.Disc
-	address netip.Addr
+	verifier string
+	address  netip.Addr
 }
 
 // withheld reports whether a healthy verifier has nothing to say of a server, which the server can always bring about.
@@ -49,13 +50,13 @@ func reportsOf(snapshot *catalog.Snapshot, rec *record.Record) (reports []report
 			return nil, false, err
 		}
 		verifier := followup.Verifier{Metro: listing.Metro, Position: geo.Point(listing.Position)}
-		reports = append(reports, report{followup.Disc{Verifier: verifier, RadiusKm: m.RadiusKm}, signed.Addr.Unmap()})
+		reports = append(reports, report{followup.Disc{Verifier: verifier, RadiusKm: m.RadiusKm}, listing.Verifier, signed.Addr.Unmap()})
 	}
 	return reports, spoiled, nil
 }
 
 // verdictOf returns what the rules need of a verdict, which was asked of a version and saved at a steady time.
-func verdictOf(snapshot *catalog.Snapshot, asked *server, saved ledger.Saved, rec *record.Record, atMs int64) (v *state.Verdict, err error) {
+func verdictOf(snapshot *catalog.Snapshot, excuser *state.Excuser, asked *server, saved ledger.Saved, rec *record.Record, atMs int64) (v *state.Verdict, err error) {
 	terms := &rec.Challenge
 	v = &state.Verdict{
 		Cited:    state.Citation{Challenge: saved.ID.String(), Seq: saved.Seq, DateMs: saved.TimeMs},
@@ -64,10 +65,19 @@ func verdictOf(snapshot *catalog.Snapshot, asked *server, saved ledger.Saved, re
 		FollowUp: isFollowUp(rec),
 	}
 	v.VerifiersDown = terms.VerifiersDown && v.Outcome == api.Inconclusive && !v.FollowUp
-	if terms.Slot && !v.FollowUp { // A challenge ends with its epoch, so the dates of its issue and its verdict are by one clock.
-		v.Slot = answersOf(rec, atMs-(saved.TimeMs-terms.IssuedMs)+state.LeadMs)
+	// A challenge ends with its epoch, so the dates of its issue and its verdict are by one clock.
+	issuedMs := atMs - (saved.TimeMs - terms.IssuedMs)
+	var hindered []string
+	for _, pick := range terms.Picks {
+		if excuser.LackedUDP(pick.Verifier, issuedMs, atMs) {
+			hindered = append(hindered, pick.Verifier)
+		}
 	}
-	v.Findings, err = examine(snapshot, geo.Point(asked.Position), rec, atMs)
+	if terms.Slot && !v.FollowUp {
+		v.Slot = answersOf(rec, issuedMs+state.LeadMs)
+		v.Slot.Hindered = len(hindered) > 0
+	}
+	v.Findings, err = examine(snapshot, geo.Point(asked.Position), rec, hindered, atMs)
 	if terms.Format() != challenge.FirstFormat {
 		v.Within = rec.Judgement.Within
 	}
@@ -82,26 +92,37 @@ func askedOf(s *server, rec *record.Record) state.Asked {
 	return asked
 }
 
-func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, atMs int64) (f state.Findings, err error) {
+// examine takes only proofs from the hindered verifiers, which lacked UDP. That can have lost answers, slowed them, or sent
+// them through a proxy, but cannot have made a disc smaller.
+func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, hindered []string, atMs int64) (f state.Findings, err error) {
 	reports, spoiled, err := reportsOf(snapshot, rec)
 	if err != nil {
 		return f, err
 	}
+	isHindered := func(r report) bool { return slices.Contains(hindered, r.verifier) }
+	unhindered := reports
+	if len(hindered) > 0 {
+		spoiled = true
+		unhindered = slices.DeleteFunc(slices.Clone(reports), isHindered)
+	}
 	readings, excluding := make([]state.Reading, 0, api.MaxVerifiers), 0
 	for _, r := range reports {
 		km := geo.DistanceKm(site, r.Position)
-		if readings = append(readings, state.Reading{AtMs: atMs, NearKm: int(km), ExcessKm: int(r.RadiusKm - km)}); km > r.RadiusKm+api.SiteErrorKm {
+		if km > r.RadiusKm+api.SiteErrorKm {
 			excluding++
 		}
+		if !isHindered(r) {
+			readings = append(readings, state.Reading{AtMs: atMs, NearKm: int(km), ExcessKm: int(r.RadiusKm - km)})
+		}
 	}
-	address, dissenting := addressOf(reports, rec.Challenge.Expect)
+	address, dissenting := addressOf(unhindered, rec.Challenge.Expect)
 	disagree := rec.Judgement.Reason == api.ReasonDiscsDisagree
 	f = state.Findings{Spoiled: spoiled, Address: address, Elsewhere: excluding > 1, Mismatch: dissenting > 1}
-	f.Split = (disagree || dissenting > 0) && split(reports)
+	f.Split = (disagree || dissenting+len(hindered) > 0) && split(reports)
 	f.Disputed = excluding == 1 || dissenting == 1 || disagree && !f.Split
 	withoutData := 0
-	for _, m := range rec.Measurements {
-		if m.Discard == api.DiscardNoData {
+	for i, m := range rec.Measurements {
+		if m.Discard == api.DiscardNoData && !slices.Contains(hindered, rec.Challenge.Picks[i].Verifier) {
 			withoutData++
 		}
 	}
@@ -109,6 +130,9 @@ func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, atM
 
 	for i, m := range rec.Measurements {
 		if !withheld(m.Discard) {
+			continue
+		}
+		if slices.Contains(hindered, rec.Challenge.Picks[i].Verifier) {
 			continue
 		}
 		listing, err := listingOf(snapshot, rec, i)

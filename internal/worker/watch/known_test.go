@@ -15,28 +15,8 @@ import (
 	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
-	"regioncheck/internal/geo"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/protocol/challenge"
-	"regioncheck/internal/protocol/record/recordtest"
-	"regioncheck/internal/protocol/wire"
 )
-
-func TestKnownAServerIsFlaggedWhileItsNearVerifiersAreDown(t *testing.T) {
-	r := newRig(t)
-	r.enrol("a")
-	r.rounds(3, map[string]attempt{"a": honest}, 0)
-	require.Equal(t, "confirmed", r.state("a"))
-	fromAfar := attempt{stretch: 1.8, lost: make([]api.Discard, len(r.colorado.Verifiers))}
-	for i, v := range r.colorado.Verifiers {
-		if geo.DistanceKm(geo.Point(v.Position), recordtest.Denver) < 400 {
-			fromAfar.lost[i] = api.DiscardDown
-		}
-	}
-	r.rounds(4, map[string]attempt{"a": fromAfar}, 0)
-	state := r.state("a")
-	knowntest.Fails(t, "near-verifiers-down", func(t require.TestingT) { require.NotContains(t, state, string(api.CauseSlower)) })
-}
 
 // rowCounter is a ledger that counts the rows which are scanned.
 type rowCounter struct {
@@ -112,28 +92,6 @@ func TestKnownAServerAtTheEndOfALongListIsSignedAsStopped(t *testing.T) {
 	r.rounds(1, map[string]attempt{"z": honest}, 0)
 	incidents := r.stated("acme", fromMs).Incidents
 	knowntest.Fails(t, "long-list-blames-servers", func(t require.TestingT) { require.Empty(t, incidents) })
-}
-
-func TestKnownWitnessesOutsideANewRegionMakeEverySlotSlow(t *testing.T) {
-	r := newRig(t)
-	r.enrol("db")
-	r.setData("db", commitment(1).String())
-	r.slots(3, 0)
-	require.Equal(t, "confirmed", r.state("db"))
-	r.change("db", api.ServerChange{Region: "twin"})
-	for range 20 {
-		r.serve(interval / 2)
-		r.check("db", attempt{
-			access: 3 * time.Millisecond, // It is too near the new border to be confirmed.
-			terms: func(terms *challenge.Terms) {
-				r.slot(0).terms(terms)
-				terms.Region = "twin"
-			},
-			lie: func(_ int, report *wire.Report) { report.Limit = 0 }, // A verifier outside the region is given none.
-		})
-	}
-	state := r.state("db")
-	knowntest.Fails(t, "witness-beyond-the-border", func(t require.TestingT) { require.NotContains(t, state, "slow_answers") })
 }
 
 func TestKnownAGapAcrossTheStartOfAPeriodIsDropped(t *testing.T) {

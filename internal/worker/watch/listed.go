@@ -29,7 +29,7 @@ func (o listedOutage) shown(c *calendar) api.Outage {
 // outagesIn returns the parts of some excuses that are outages and lie in a period.
 func outagesIn(all []excuse.Excuse, period span, tenant string) (parts []listedOutage) {
 	for _, e := range partsIn(all, period) {
-		if e.Kind == excuse.LostSlots || e.Stamp != "" {
+		if !e.Listed() {
 			continue
 		}
 		o := listedOutage{FromMs: e.FromMs, ToMs: e.ToMs}

@@ -90,7 +90,7 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 			return nil
 		}
 	}
-	v, err := verdictOf(f.snapshot, asked, saved, rec, atMs)
+	v, err := verdictOf(f.snapshot, f.excuser, asked, saved, rec, atMs)
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ type rig struct {
 	epoch     uint64
 	uncovered bool
 	cutOff    time.Duration
+	noUDP     map[string]time.Duration
 	coverable bool
 	mu        sync.Mutex
 	saved     []ledger.Saved
@@ -224,6 +225,8 @@ func (r *rig) Covers(context.Context, string, string, api.Point) bool { return !
 func (r *rig) CutOff(context.Context, string, string, api.Point, time.Duration) time.Duration {
 	return r.cutOff
 }
+
+func (r *rig) WithoutUDP(time.Duration) map[string]time.Duration { return r.noUDP }
 
 func (r *rig) Coverable(context.Context, string, string, api.Point) bool { return r.coverable }
 

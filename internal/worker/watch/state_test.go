@@ -122,8 +122,10 @@ func TestSilenceIsCountedOnlyWhileTheServiceWorks(t *testing.T) {
 		"overload": func(r *rig) {
 			r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
 			for range 60 {
-				_, err := r.agent("alive").Check(r.t.Context())
-				require.ErrorContains(r.t, err, "full")
+				for _, name := range []string{"alive", "late"} {
+					_, err := r.agent(name).Check(r.t.Context())
+					require.ErrorContains(r.t, err, "full")
+				}
 				r.serve(5 * time.Second)
 			}
 		},

@@ -37,37 +37,31 @@ type debts struct {
 	mu          sync.Mutex
 	slots       map[slotID]*debt
 	submissions map[wire.ChallengeID]submission
-	failures    failures
-	sweptMs     int64
+	// unsaved has the failures, by tenant.
+	unsaved map[string][]lostSlot
+	sweptMs int64
 }
 
 // A debt is one slot's challenge.
 type debt struct {
 	slot
-	// claimed is set while an ask is being answered as the one that is owed. lost says that a failure has been noted.
-	claimed, paid, lost bool
+	// claimed is set while an ask is being answered as the one that is owed.
+	claimed, paid bool
+	// noted is its latest failure.
+	noted lostSlot
 }
 
 // A submission is waiting for its verdict.
 type submission struct {
-	tenant, region string
-	atMs           int64
-	// slot is set for a server with data.
-	slot *debt
-}
-
-// failures have yet to be saved.
-type failures struct {
-	areas map[refusal]int64     // with the time of the first
-	slots map[string][]lostSlot // by tenant
+	*Server
+	atMs int64
+	owed *debt
+	// ofSlot says that it answers the challenge of a slot.
+	ofSlot bool
 }
 
 func newDebts() *debts {
-	return &debts{slots: map[slotID]*debt{}, submissions: map[wire.ChallengeID]submission{}, failures: newFailures()}
-}
-
-func newFailures() failures {
-	return failures{areas: map[refusal]int64{}, slots: map[string][]lostSlot{}}
+	return &debts{slots: map[slotID]*debt{}, submissions: map[wire.ChallengeID]submission{}, unsaved: map[string][]lostSlot{}}
 }
 
 // claim returns the debt of a slot, and whether the caller now answers for it.
@@ -99,42 +93,35 @@ func (d *debts) paid(id slotID) bool {
 	return d.slots[id] != nil && d.slots[id].paid
 }
 
-// refuse notes a failure in an area.
-func (d *debts) refuse(area string, kind outageKind, atMs int64) {
+// lose notes a failure to pay a debt, unless the last one that was noted says the same of that time.
+func (d *debts) lose(of *Server, owed *debt, atMs int64, how loss) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.failures.areas[refusal{area, kind}] = cmp.Or(d.failures.areas[refusal{area, kind}], atMs)
-}
-
-// lose notes, once, that a slot of a server with data has been refused.
-func (d *debts) lose(tenant, region string, owed *debt, nowMs int64, final bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if owed.lost {
+	atMs = min(atMs, owed.endMs-1)
+	if owed.noted.loss == how && atMs <= owed.noted.ToMs {
 		return
 	}
-	owed.lost = true
-	d.failures.slots[tenant] = append(d.failures.slots[tenant], lostSlot{
-		slotID: owed.slotID, Region: region, Final: final,
-		FromMs: max(owed.StartMs, nowMs-lostSpanMs), ToMs: min(owed.endMs-1, nowMs+lostSpanMs),
-	})
+	owed.noted = lostSlot{
+		slotID: owed.slotID, Region: of.Region, loss: how,
+		FromMs: max(owed.StartMs, atMs-lostSpanMs), ToMs: min(owed.endMs-1, atMs+lostSpanMs),
+	}
+	d.unsaved[of.Tenant] = append(d.unsaved[of.Tenant], owed.noted)
 }
 
-// take returns the failures, which the caller must save or put back.
-func (d *debts) take() failures {
+// take returns the failures by tenant. The caller must save them or put them back.
+func (d *debts) take() map[string][]lostSlot {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	taken := d.failures
-	d.failures = newFailures()
+	taken := d.unsaved
+	d.unsaved = map[string][]lostSlot{}
 	return taken
 }
 
-func (d *debts) putBack(unsaved failures) {
+func (d *debts) putBack(taken map[string][]lostSlot) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.Copy(d.failures.areas, unsaved.areas)
-	for tenant, lost := range unsaved.slots {
-		d.failures.slots[tenant] = append(lost, d.failures.slots[tenant]...)
+	for tenant, lost := range taken {
+		d.unsaved[tenant] = append(lost, d.unsaved[tenant]...)
 	}
 }
 
@@ -173,10 +160,16 @@ func (s *Service) Submits(terms *challenge.Challenge) (answered func(error)) {
 		return nil
 	}
 	d, id, snapshot := s.debts, terms.ID, s.Catalog.Snapshot()
-	each := submission{tenant: terms.Tenant, region: terms.Region, atMs: s.Catalog.SteadyMs()}
-	if asker, found := s.Fleet.Server(snapshot, terms.Tenant, terms.Subject); found && terms.Slot && api.ServerContext+asker.Stamp == terms.Context {
-		each.slot = &debt{slot: asker.slotAt(snapshot.Timeline().InEpoch(terms.Epoch, terms.IssuedMs+state.LeadMs))}
+	asker, found := s.Fleet.Server(snapshot, terms.Tenant, terms.Subject)
+	if !found {
+		return nil
 	}
+	each := submission{Server: asker, atMs: s.Catalog.SteadyMs(), ofSlot: terms.Slot && api.ServerContext+asker.Stamp == terms.Context}
+	dueMs := each.atMs
+	if each.ofSlot {
+		dueMs = snapshot.Timeline().InEpoch(terms.Epoch, terms.IssuedMs+state.LeadMs)
+	}
+	each.owed = &debt{slot: asker.slotAt(dueMs)}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.submissions[id] = each
@@ -200,10 +193,7 @@ func (s *Service) collect(ctx context.Context) {
 				continue
 			}
 		}
-		s.debts.refuse(scoped(late.tenant, late.region), overload, late.atMs)
-		if late.slot != nil {
-			s.debts.lose(late.tenant, late.region, late.slot, min(late.atMs, late.slot.endMs-1), true)
-		}
+		s.debts.lose(late.Server, late.owed, late.atMs, loss{Refused: true, Final: true, Counts: !late.ofSlot})
 	}
 }
 

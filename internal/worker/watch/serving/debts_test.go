@@ -42,7 +42,8 @@ func TestAnyFailureToGiveAChallengeThatIsOwedIsAnExcuse(t *testing.T) {
 			_, err := r.two.ask(s)
 			require.Error(t, err)
 			r.pass(slowestBeat)
-			assert.True(t, covers(r.excuses(excuse.Refusing, ""), refusedMs), name)
+			assert.True(t, covers(r.excuses(excuse.Refusing, s.Stamp), refusedMs), name)
+			assert.Empty(t, r.excuses(excuse.Refusing, ""), "no other server is excused")
 			assert.Empty(t, r.excuses(excuse.Down, ""), name)
 			lost := r.excuses(excuse.Down, s.Stamp)
 			assert.Equal(t, s == r.db, covers(lost, refusedMs), name)
@@ -176,7 +177,7 @@ func TestASubmissionWithNoVerdictIsAnExcuseUnlessItIsTheAgentsDoing(t *testing.T
 		}
 		r.pass(slowestBeat)
 		assert.Equal(t, c.excuse, covers(r.excuses(excuse.Down, r.db.Stamp), submittedMs), name)
-		assert.Equal(t, c.excuse, len(r.excuses(excuse.Refusing, "")) > 0, name)
+		assert.Equal(t, c.excuse, len(r.excuses(excuse.Refusing, r.db.Stamp)) > 0, name)
 	}
 }
 
@@ -212,8 +213,11 @@ func TestRefusedSlotsThatAreNotKeptStayExcused(t *testing.T) {
 	r := newRig(t, 60)
 	r.update(func(tx *catalog.Tx) {
 		for i := range int64(keptRows) {
-			lostRows.Put(tx, fmt.Sprintf("%s/%015d", cobalt, i), lostRow{Slots: []lostSlot{{slotID{"old", 100 * i}, region, 100*i + 5, 100*i + 9, false}}})
+			lostRows.Put(tx, fmt.Sprintf("%s/%015d", cobalt, i), lostRow{Slots: []lostSlot{{slotID{"old", 100 * i}, region, 100*i + 5, 100*i + 9, loss{}}}})
 		}
+		full := slices.Repeat([]lostSlot{{slotID: slotID{Stamp: "another"}}}, slotsPerRow)
+		full[0].Stamp = "old"
+		lostRows.Put(tx, fmt.Sprintf("%s/%015d", cobalt, keptRows-1), lostRow{Slots: full})
 	})
 	r.untilMoment()
 	r.one.refusal = errFull

@@ -16,6 +16,9 @@ import (
 // issueWait is how long the making of a challenge may take.
 const issueWait = 5 * time.Second
 
+// triesPerSlot is how many coordinators that have lost the ledger an agent can try within the length of a slot.
+const triesPerSlot = 5
+
 // Issue answers an agent that has proven who it is, and has signed a date. For a server with data it also returns how long
 // the slot has left. The answer does not depend on the agent's waiting for it, or it could have a failure noted by hanging up.
 func (s *Service) Issue(ctx context.Context, asker *Server, dateMs int64) (issued *api.Challenge, slotLeft time.Duration, err error) {
@@ -23,13 +26,14 @@ func (s *Service) Issue(ctx context.Context, asker *Server, dateMs int64) (issue
 	defer cancel()
 	t := &turn{Server: asker, nowMs: s.Catalog.SteadyMs(), before: s.Catalog.Snapshot()}
 	t.askedMs = dateMs - s.Ledger.Now().Ms + t.nowMs
+	t.slot = t.slotAt(t.nowMs)
 	t.border = settingsOf(t.before, t.Tenant, t.Region).Border
 	if t.Data != "" {
 		if slotLeft, err = s.awaitMoment(ctx, t); err != nil {
 			return nil, 0, err
 		}
 	}
-	t.debt, t.owed = s.debts.claim(t.slotAt(t.nowMs))
+	t.debt, t.owed = s.debts.claim(t.slot)
 	bug := web.Contain(func() { issued, err = s.serve(ctx, t) })
 	if err := s.account(t, cmp.Or(bug, err)); err != nil {
 		return nil, 0, err
@@ -44,6 +48,7 @@ type turn struct {
 	before         *catalog.Snapshot
 	// border is the one that the challenge is for.
 	border string
+	slot   slot
 	// momentMs is that of the slot, for a server with data. It is 0 if the slot has none.
 	momentMs int64
 	debt     *debt
@@ -59,13 +64,17 @@ func (s *Service) awaitMoment(ctx context.Context, t *turn) (left time.Duration,
 			return 0, err
 		}
 	}
-	slot := t.slotAt(t.nowMs)
-	secret, known := s.secretOf(slot.StartMs)
-	if !known {
+	// An ask that another coordinator has held up is still for the slot in which it was made.
+	if asked := t.slotAt(t.askedMs); asked.StartMs < t.slot.StartMs && t.askedMs >= t.EditedMs {
+		if momentMs := s.momentOf(asked); momentMs <= t.askedMs && t.nowMs < momentMs+openMs {
+			t.slot = asked
+		}
+	}
+	t.momentMs = s.momentOf(t.slot)
+	if t.momentMs == 0 {
 		return 0, nil
 	}
-	t.momentMs = slot.moment(secret)
-	left = time.Duration(slot.endMs-t.nowMs) * time.Millisecond
+	left = time.Duration(max(t.slot.endMs-t.nowMs, 1)) * time.Millisecond
 	switch {
 	case min(t.askedMs, t.nowMs) < t.momentMs: // Or a copy of an earlier ask could spend the slot's passes.
 		return 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(t.Interval()), "the moment of this slot's challenge has not come")
@@ -73,6 +82,14 @@ func (s *Service) awaitMoment(ctx context.Context, t *turn) (left time.Duration,
 		return 0, api.RetryLater(api.CodeNotDue, min(left, agent.LongestSleep), "this slot's challenge is over")
 	}
 	return left, nil
+}
+
+// momentOf returns 0 for a slot that has none.
+func (s *Service) momentOf(of slot) (ms int64) {
+	if secret, known := s.secretOf(of.StartMs); known {
+		return of.moment(secret)
+	}
+	return 0
 }
 
 func (s *Service) serve(ctx context.Context, t *turn) (issued *api.Challenge, err error) {
@@ -83,7 +100,9 @@ func (s *Service) serve(ctx context.Context, t *turn) (issued *api.Challenge, er
 		if t.momentMs == 0 {
 			return nil, errNoSecret
 		}
-		if ask.Slot, err = s.termsAt(ctx, t.Tenant, t.Region, t.momentMs); err != nil {
+		reading, cancel := context.WithTimeout(ctx, api.SlotLength(t.Interval())/triesPerSlot)
+		defer cancel()
+		if ask.Slot, err = s.termsAt(reading, t.Tenant, t.Region, t.momentMs); err != nil {
 			return nil, err
 		}
 		if t.border = ask.Slot.Border; t.border == "" {
@@ -128,20 +147,14 @@ func (s *Service) hostsDoing(t *turn, err error) bool {
 
 // fail notes a refusal that is the service's.
 func (s *Service) fail(t *turn, err error) {
-	area := scoped(t.Tenant, t.Region)
 	switch {
-	case hasCode(err, api.CodeNoCoverage):
-		s.debts.refuse(area, fault, t.nowMs)
 	case errors.Is(err, errNoSecret): // Even a challenge that was given out has lost its key.
-		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, true)
+		s.debts.lose(t.Server, t.debt, t.nowMs, loss{Final: true})
 	case !t.owed:
 	case errors.Is(err, errTermsGone):
-		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, false)
-	case t.Data == "" || errors.Is(err, catalog.ErrLargeRegions): // A tenant can bring that about, so it excuses no slot.
-		s.debts.refuse(area, overload, t.nowMs)
-	default:
-		s.debts.refuse(area, overload, t.nowMs)
-		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, false)
+		s.debts.lose(t.Server, t.debt, t.nowMs, loss{})
+	default: // A tenant can bring about that its large regions are refused, so that excuses no slot.
+		s.debts.lose(t.Server, t.debt, t.nowMs, loss{Refused: true, Counts: t.Data == "" || errors.Is(err, catalog.ErrLargeRegions)})
 	}
 }
 

@@ -1,7 +1,8 @@
 package serving
 
-// The slots that the service has refused are saved one by one, so that a refusal excuses no other slot. A host may ask a
-// second coordinator for a challenge that it has seen, and be refused there. So whichever gave it out withdraws the excuse.
+// Each failure to pay a debt is saved with its server, its start and its end. So it excuses no other server or time, however late
+// it is saved. A host may ask a second coordinator for a challenge that it has seen, and be refused there.
+// So whichever gave it out withdraws the excuse.
 
 import (
 	"context"
@@ -21,7 +22,7 @@ const (
 	lostSpanMs = 5000
 	// A row has up to slotsPerRow, and one change saves up to rowsAtOnce.
 	slotsPerRow, rowsAtOnce = 200, 20
-	// keptRows bounds the coordinators' memory. Older refusals excuse all slots of their time and region.
+	// keptRows bounds the coordinators' memory. Older refusals excuse all servers of their time and region.
 	keptRows = 1000
 )
 
@@ -30,6 +31,7 @@ var (
 	lostRows = catalog.NewKind[lostRow]("fleetlost").Unlisted()
 
 	slotsOneByOne = version.Since(version.V2, "refused slots are recorded one by one, and a new border costs no slot")
+	narrowExcuses = version.Since(version.V3, "a refusal excuses only its own server, and a loss of UDP only its own verifier")
 )
 
 type lostRow struct {
@@ -42,73 +44,132 @@ type lostSlot struct {
 	Region string `json:"region"`
 	FromMs int64  `json:"from_ms"`
 	ToMs   int64  `json:"to_ms"`
-	// Final says that the slot could have no verdict even if its challenge had been given out.
-	Final bool `json:"final,omitzero"`
+	loss
 }
 
-// lostSlotsOf returns a tenant's refused slots.
+// A loss says what a failure cost its server. The zero value is the slot's challenge, with no fault of the service's health.
+type loss struct {
+	// Final says that the slot could have no verdict even if its challenge had been given out.
+	Final bool `json:"final,omitzero"`
+	// Refused says that the service turned the agent away, which then pauses.
+	Refused bool `json:"refused,omitzero"`
+	// Counts says that the slot itself is not excused.
+	Counts bool `json:"counts,omitzero"`
+}
+
+// lostSlotsOf returns the excuses of a tenant's single servers.
 func lostSlotsOf(snapshot *catalog.Snapshot, tenant string) (all []excuse.Excuse) {
 	for _, row := range lostRows.All(snapshot, scoped(tenant, "")) {
 		for _, lost := range row.Slots {
-			all = append(all, excuse.Excuse{Kind: excuse.Down, Region: lost.Region, Stamp: lost.Stamp, FromMs: lost.FromMs, ToMs: lost.ToMs})
+			if lost.Refused {
+				all = append(all, lost.as(excuse.Refusing))
+			}
+			if !lost.Counts {
+				all = append(all, lost.as(excuse.Down))
+			}
 		}
 	}
 	return all
 }
 
-// served reports whether this coordinator knows that a refusal cost the server nothing.
-func (p *Recorder) served(lost lostSlot) bool { return !lost.Final && p.debts.paid(lost.slotID) }
+func (l lostSlot) as(kind excuse.Kind) excuse.Excuse {
+	return excuse.Excuse{Kind: kind, Region: l.Region, Stamp: l.Stamp, FromMs: l.FromMs, ToMs: l.ToMs}
+}
 
-// putLost saves as many refused slots as fit in one change. The others, and all before cluster version 2, become failures of
-// their areas.
-func (p *Recorder) putLost(tx *catalog.Tx, byTenant map[string][]lostSlot, unserved map[refusal]int64) {
+// forAll is for a failure that cannot be kept with its server's name.
+func (l lostSlot) forAll(tenant string, kind outageKind) outage {
+	return outage{Area: scoped(tenant, l.Region), FromMs: l.FromMs, ToMs: l.ToMs, outageKind: kind}
+}
+
+// served reports whether this coordinator has given out the challenge of a slot that is excused.
+func (p *Recorder) served(lost lostSlot) bool {
+	return !lost.Counts && !lost.Final && p.debts.paid(lost.slotID)
+}
+
+// stillLost returns what is left of some failures, once the slots that were served count again.
+func (p *Recorder) stillLost(all []lostSlot) (left []lostSlot) {
+	for _, lost := range all {
+		lost.Counts = lost.Counts || p.served(lost)
+		if lost.Refused || !lost.Counts {
+			left = append(left, lost)
+		}
+	}
+	return left
+}
+
+// putLost saves as many failures as fit in one change, and as the cluster's version has a form for. It returns outages for the rest.
+func (p *Recorder) putLost(tx *catalog.Tx, byTenant map[string][]lostSlot) (rest []outage) {
 	nowMs, rows := p.Catalog.SteadyMs(), 0
 	for tenant, all := range byTenant {
-		for part := range slices.Chunk(slices.DeleteFunc(slices.Clone(all), p.served), slotsPerRow) {
-			if rows < rowsAtOnce && slotsOneByOne.On(tx.Version()) {
-				lostRows.Put(tx, scoped(tenant, fmt.Sprintf("%015d/%.8s", nowMs, rand.Text())), lostRow{nowMs, part})
-				rows++
-				continue
+		var named []lostSlot
+		for _, lost := range p.stillLost(all) {
+			fits := slotsOneByOne.On(tx.Version()) && len(named) < (rowsAtOnce-rows)*slotsPerRow
+			if lost.Refused && (!fits || !narrowExcuses.On(tx.Version())) {
+				rest = append(rest, lost.forAll(tenant, overload))
+				lost.Refused = false
 			}
-			for _, lost := range part {
-				unserved[refusal{scoped(tenant, lost.Region), lostSlots}] = never
+			switch {
+			case lost.Counts && !lost.Refused:
+			case fits:
+				named = append(named, lost)
+			default:
+				rest = append(rest, lost.forAll(tenant, lostSlots))
 			}
+		}
+		for part := range slices.Chunk(fillLastRow(tx, tenant, named, nowMs), slotsPerRow) {
+			lostRows.Put(tx, scoped(tenant, fmt.Sprintf("%015d/%.8s", nowMs, rand.Text())), lostRow{nowMs, part})
+			rows++
 		}
 	}
 	if rows > 0 {
-		forgetLost(tx, rows)
+		rest = append(rest, forgetLost(tx, rows)...)
 	}
+	return rest
 }
 
-// forgetLost makes room for some rows. It widens their excuses, since a coordinator may have yet to count that time.
-func forgetLost(tx *catalog.Tx, room int) {
+// fillLastRow returns the failures that a tenant's last row has no room for. With a row for each, a host that is refused
+// once a second would soon have them forgotten, and so have all its servers excused.
+func fillLastRow(tx *catalog.Tx, tenant string, all []lostSlot, nowMs int64) (rest []lostSlot) {
+	var lastID string
+	for id := range lostRows.All(tx.Snapshot(), scoped(tenant, "")) {
+		lastID = id
+	}
+	if lastID == "" || len(all) == 0 {
+		return all
+	}
+	last, _ := lostRows.Read(tx, lastID)
+	room := min(slotsPerRow-len(last.Slots), len(all))
+	if room > 0 {
+		lostRows.Put(tx, lastID, lostRow{nowMs, slices.Concat(last.Slots, all[:room])})
+	}
+	return all[room:]
+}
+
+// forgetLost makes room for some rows. It returns outages in their place, since a coordinator may have yet to count that time.
+func forgetLost(tx *catalog.Tx, room int) (wide []outage) {
 	byTenant := map[string][]string{}
 	for id := range lostRows.All(tx.Snapshot(), "") {
 		tenant, _, _ := strings.Cut(id, "/")
 		byTenant[tenant] = append(byTenant[tenant], id)
 	}
-	dropped := oldestBeyond(byTenant, keptRows-room)
-	if len(dropped) > 0 {
-		forgetOutages(tx)
+	for tenant, ids := range byTenant { // This change may have added to its last.
+		byTenant[tenant] = ids[:len(ids)-1]
 	}
-	for _, id := range dropped {
+	for _, id := range oldestBeyond(byTenant, max(0, keptRows-room-len(byTenant))) {
 		row, _ := lostRows.Read(tx, id)
 		lostRows.Delete(tx, id)
 		tenant, _, _ := strings.Cut(id, "/")
-		spans := map[string]outage{}
 		for _, lost := range row.Slots {
-			o, seen := spans[lost.Region]
-			if !seen {
-				o = outage{Area: scoped(tenant, lost.Region), FromMs: never, outageKind: widened}
+			if lost.Refused {
+				wide = append(wide, lost.forAll(tenant, overload))
 			}
-			o.FromMs = min(o.FromMs, lost.StartMs)
-			o.ToMs = max(o.ToMs, lost.ToMs)
-			spans[lost.Region] = o
-		}
-		for _, o := range spans {
-			o.put(tx)
+			if !lost.Counts {
+				lost.FromMs = lost.StartMs
+				wide = append(wide, lost.forAll(tenant, widened))
+			}
 		}
 	}
+	return wide
 }
 
 // withdraw takes back the recent excuses for slots that this coordinator has served.
@@ -126,7 +187,7 @@ func (p *Recorder) withdraw(ctx context.Context) error {
 	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
 		for _, id := range ids {
 			row, _ := lostRows.Read(tx, id)
-			row.Slots = slices.DeleteFunc(slices.Clone(row.Slots), p.served)
+			row.Slots = p.stillLost(row.Slots)
 			if len(row.Slots) == 0 {
 				lostRows.Delete(tx, id)
 			} else {

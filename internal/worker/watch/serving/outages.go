@@ -16,6 +16,8 @@ const (
 	keptOutages = 5000
 	// everywhere is the area of an outage in all regions. Any other is a tenant and a region.
 	everywhere = ""
+	// verifierArea and a name is the area of a verifier that had no UDP. No tenant's name begins so.
+	verifierArea = "#verifier/"
 	// backdatedMs is how long before its first refusal an outage can be dated.
 	backdatedMs = int64((slowestBeat + time.Second) / time.Millisecond)
 )
@@ -49,7 +51,7 @@ var (
 	pause     = outageKind{Terms: true}
 	// widened stands for refused slots that are no longer kept one by one.
 	widened = outageKind{Slots: true}
-	// refusalKinds are those that last until an uptime entry is without them.
+	// refusalKinds are those that an uptime entry can have. Only releases up to 0.6.0 put any but faults there.
 	refusalKinds = []outageKind{fault, overload, lostSlots}
 )
 
@@ -61,20 +63,36 @@ func Excuses(snapshot *catalog.Snapshot, tenant string, nowMs int64) (record exc
 	if last, found := uptimes.Get(snapshot, uptimeID); found {
 		record.KnownMs = last.AtMs
 		for _, o := range last.openAt(nowMs) {
-			excuses := o.excuses(tenant)
-			record.All = append(record.All, excuses...)
-			record.Open = append(record.Open, excuses[:min(1, len(excuses))]...)
+			record.All = append(record.All, o.excuses(tenant)...)
 		}
 	}
 	record.All = append(record.All, lostSlotsOf(snapshot, tenant)...)
-	byStart := func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) }
-	slices.SortStableFunc(record.All, byStart)
-	slices.SortStableFunc(record.Open, byStart)
+	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	record.Open = goingOn(record.All, nowMs)
 	return record
 }
 
-// excuses returns what an outage means to a tenant. The first is the outage itself, if it is one that is listed.
+// goingOn joins the listed excuses of each region, which must be in order, and returns those that have not ended by a time.
+func goingOn(all []excuse.Excuse, nowMs int64) (open []excuse.Excuse) {
+	latest := map[string]int{}
+	for _, e := range all {
+		switch i, known := latest[e.Region]; {
+		case !e.Listed() || e.FromMs > nowMs+skewMs:
+		case known && e.FromMs <= open[i].ToMs+1:
+			open[i].ToMs = max(open[i].ToMs, e.ToMs)
+		default:
+			latest[e.Region] = len(open)
+			open = append(open, excuse.Excuse{Kind: e.Kind, Region: e.Region, FromMs: e.FromMs, ToMs: e.ToMs})
+		}
+	}
+	return slices.DeleteFunc(open, func(e excuse.Excuse) bool { return e.ToMs < nowMs })
+}
+
+// excuses returns what an outage means to a tenant.
 func (o outage) excuses(tenant string) []excuse.Excuse {
+	if verifier, is := strings.CutPrefix(o.Area, verifierArea); is {
+		return []excuse.Excuse{{Kind: excuse.NoUDP, Verifier: verifier, FromMs: o.FromMs, ToMs: o.ToMs}}
+	}
 	region, own := strings.CutPrefix(o.Area, scoped(tenant, ""))
 	if !own && o.Area != everywhere || o.ToMs < o.FromMs {
 		return nil
@@ -95,7 +113,55 @@ func (o outage) excuses(tenant string) []excuse.Excuse {
 	return []excuse.Excuse{as(excuse.Down, 0)}
 }
 
-func (o outage) put(tx *catalog.Tx) {
+// touches reports whether two make one outage together.
+func (o outage) touches(other outage) bool {
+	return o.Area == other.Area && o.outageKind == other.outageKind && o.Undone == other.Undone && o.FromMs <= other.ToMs+1 && other.FromMs <= o.ToMs+1
+}
+
+// joined makes one of the outages that touch.
+func joined(all []outage) (few []outage) {
+	type sort struct {
+		area string
+		outageKind
+	}
+	latest := map[sort]int{}
+	for _, o := range slices.SortedFunc(slices.Values(all), func(a, b outage) int { return cmp.Compare(a.FromMs, b.FromMs) }) {
+		if i, known := latest[sort{o.Area, o.outageKind}]; known && few[i].touches(o) {
+			few[i].ToMs = max(few[i].ToMs, o.ToMs)
+		} else {
+			latest[sort{o.Area, o.outageKind}] = len(few)
+			few = append(few, o)
+		}
+	}
+	return few
+}
+
+// putOutages saves some, each as one with any on record that it touches.
+func putOutages(tx *catalog.Tx, added []outage) {
+	if len(added) == 0 {
+		return
+	}
+	forgetOutages(tx)
+	added = joined(added)
+	replaced := map[string]outage{}
+	for id, o := range pastOutages.All(tx.Snapshot(), "") {
+		if slices.ContainsFunc(added, o.touches) {
+			replaced[id], _ = pastOutages.Read(tx, id)
+		}
+	}
+	for _, o := range joined(slices.AppendSeq(added, maps.Values(replaced))) {
+		pastOutages.Read(tx, o.id()) // Another coordinator may be saving one with the same end.
+		o.put(tx)
+		delete(replaced, o.id())
+	}
+	for id := range replaced {
+		pastOutages.Delete(tx, id)
+	}
+}
+
+func (o outage) put(tx *catalog.Tx) { pastOutages.Put(tx, o.id(), o) }
+
+func (o outage) id() string {
 	id := fmt.Sprintf("%015d/%s", o.ToMs, o.Area)
 	switch o.outageKind {
 	case overload:
@@ -107,7 +173,7 @@ func (o outage) put(tx *catalog.Tx) {
 	case widened:
 		id += fmt.Sprintf("/slots/%d", o.FromMs)
 	}
-	pastOutages.Put(tx, id, o)
+	return id
 }
 
 // forgetOutages keeps the record to keptOutages.

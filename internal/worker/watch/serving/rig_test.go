@@ -49,6 +49,7 @@ type node struct {
 	refusal, unready, unanswered error
 	uncovered                    bool
 	cutOff                       time.Duration
+	noUDP                        map[string]time.Duration
 	// probing is called during a probe.
 	probing func()
 	// during is called while a challenge is being made, and last is its ask.
@@ -133,6 +134,8 @@ func (n *node) Ready() error                                              { retu
 func (n *node) CutOff(context.Context, string, string, api.Point, time.Duration) time.Duration {
 	return n.cutOff
 }
+
+func (n *node) WithoutUDP(time.Duration) map[string]time.Duration { return n.noUDP }
 
 // ask returns a text that differs whenever a slot's id would.
 func (n *node) ask(s *Server) (id string, err error) {

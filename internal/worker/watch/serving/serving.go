@@ -7,6 +7,9 @@
 //     public address, verifiers that cover the region and answer over UDP, and a write to the ledger.
 //   - What an agent asks for and submits is a debt, and a failure unless it is seen to be paid (debts.go).
 //
+// One rule holds for all that is recorded: an excuse names what failed, which is a server's slot, a verifier or an area, and has
+// its start and its end from when it is noted. Only a lack of uptime stays open, and the next entry of any coordinator ends that.
+//
 // A host cannot earn an excuse, because only one challenge in each slot is owed, that one has a share of the service to itself,
 // and a slot whose challenge was given out is not excused for being refused again (lost.go).
 //
@@ -42,6 +45,7 @@ type Checks interface {
 	IssueForServer(ctx context.Context, tenant string, ask *coordinator.ServerAsk) (*api.Challenge, error)
 	Covers(ctx context.Context, tenant, region string, hint api.Point) bool
 	CutOff(ctx context.Context, tenant, region string, hint api.Point, within time.Duration) time.Duration
+	WithoutUDP(within time.Duration) map[string]time.Duration
 	Coverable(ctx context.Context, tenant, region string, hint api.Point) bool
 	Ready() error
 }

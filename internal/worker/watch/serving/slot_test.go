@@ -37,7 +37,11 @@ func TestASlotHasOneChallengeAtAMomentThatNoAnswerForetells(t *testing.T) {
 				assert.Less(t, issuedMs, r.dateMs, "it expires before any of its passes")
 				assert.Greater(t, issuedMs+lifeMs, r.dateMs+3000)
 				_, _, err = r.one.Issue(t.Context(), r.db, issuedMs)
-				require.Error(t, err, "an ask from before the moment")
+				if issuedMs >= slot.StartMs {
+					require.Error(t, err, "an ask from before the moment")
+				} else if err == nil {
+					require.Less(t, r.one.last.Slot.IssuedMs, issuedMs, "an ask from the slot before gets only that one's challenge")
+				}
 			}
 			require.Len(t, dates, 1)
 			assert.NotEqual(t, slot.moment([]byte("a secret")), slot.moment([]byte("another")))

@@ -1,7 +1,6 @@
 package serving
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,7 +12,7 @@ import (
 
 // An outage cannot be recorded while it lasts, so the opposite is: any coordinator that can serve checks, and has just been
 // answered at its own public address, writes an uptime entry to the ledger. The time from an entry to a late one is an outage.
-// The entry also has the areas in which a coordinator has failed to pay its debts, or lacks verifiers. Times are steady.
+// The entry also has the areas in which its writer lacks verifiers. Times are steady.
 const (
 	// TickEvery is the time between two calls of Tick.
 	TickEvery   = 250 * time.Millisecond
@@ -22,7 +21,7 @@ const (
 	slowestBeat = 10 * time.Second
 	// beatsPerInterval keeps an outage that is too short to notice from making any server silent.
 	beatsPerInterval = 5
-	// failuresEveryMs is the least time between two entries that a coordinator writes for its failures, and between two failed probes.
+	// failuresEveryMs is the least time between two saves of a coordinator's failures, and between two failed probes.
 	failuresEveryMs = 1000
 )
 
@@ -33,14 +32,10 @@ type uptime struct {
 	// DueMs is when the next entry is late.
 	DueMs int64 `json:"due_ms"`
 	// Open says since when each area has lacked verifiers, Loaded since when its agents have been refused for load, and
-	// Slots since when its slots have.
+	// Slots since when its slots have. Only releases up to 0.6.0 write the last two.
 	Open   map[string]int64 `json:"open,omitzero"`
 	Loaded map[string]int64 `json:"loaded,omitzero"`
 	Slots  map[string]int64 `json:"slots,omitzero"`
-}
-
-func newUptime(atMs, dueMs int64) uptime {
-	return uptime{AtMs: atMs, DueMs: dueMs, Open: map[string]int64{}, Loaded: map[string]int64{}, Slots: map[string]int64{}}
 }
 
 // since returns the map for one of the refusalKinds.
@@ -54,37 +49,18 @@ func (p *uptime) since(kind outageKind) map[string]int64 {
 	return p.Open
 }
 
-// with returns a copy that has more refusals, each dated no later than the entry.
-func (p *uptime) with(unserved map[refusal]int64) uptime {
-	next := newUptime(p.AtMs, p.DueMs)
-	for _, kind := range refusalKinds {
-		maps.Copy(next.since(kind), p.since(kind))
-	}
-	for each, fromMs := range unserved {
-		since := next.since(each.kind)
-		since[each.area] = min(fromMs, cmp.Or(since[each.area], p.AtMs))
-	}
-	return next
-}
-
-// refusal is one way in which an area was not served.
-type refusal struct {
-	area string
-	kind outageKind
-}
-
 // Recorder belongs to one goroutine.
 type Recorder struct {
 	*Service
-	// wroteMs is when it last wrote an entry, and lookedMs when it last looked for a loss of UDP.
-	wroteMs, lookedMs int64
+	// savedMs is when it last saved failures, and lookedMs when it last looked for a loss of UDP.
+	savedMs, lookedMs int64
 	// away says that it has been unable to serve since its last tick.
 	away bool
 	// unreachable is why its public address last failed it, at probedMs.
 	unreachable error
 	probedMs    int64
-	// cuts are the unsaved losses of UDP, with when they began.
-	cuts map[string]int64
+	// cuts are the unsaved losses of UDP.
+	cuts []outage
 	// Needs are as of the latest tick.
 	Needs
 }
@@ -120,7 +96,7 @@ func (p *Recorder) Tick(ctx context.Context) error {
 	p.survey(p.Catalog.Snapshot())
 	p.debts.sweep(p.Catalog.SteadyMs())
 	p.collect(ctx)
-	return errors.Join(p.correct(ctx), p.note(ctx), p.record(ctx), p.withdraw(ctx))
+	return errors.Join(p.correct(ctx), p.note(ctx), p.record(ctx), p.saveFailures(ctx), p.withdraw(ctx))
 }
 
 func (p *Recorder) record(ctx context.Context) error {
@@ -128,65 +104,53 @@ func (p *Recorder) record(ctx context.Context) error {
 	if len(p.areas) == 0 {
 		return p.stopRecording(ctx, last)
 	}
-	due := p.due(last)
-	if due || p.waited(p.lookedMs, failuresEveryMs) {
-		p.lookForCuts(ctx)
-	}
-	failed := p.debts.take()
-	hasNews := len(failed.areas)+len(p.cuts) > 0 && p.waited(p.wroteMs, p.beat().Milliseconds()) ||
-		len(failed.slots) > 0 && p.waited(p.wroteMs, failuresEveryMs)
-	if !due && !hasNews {
-		p.debts.putBack(failed)
+	if !p.due(last) {
 		p.away = p.unreachable != nil
 		return nil
 	}
 	if !p.reachable(ctx) { // Either another coordinator serves, or no uptime is recorded.
-		p.cuts = nil
 		p.away = true
-		if hasNews {
-			return p.recordFailures(ctx, failed)
-		}
-		p.debts.putBack(failed)
 		return nil
 	}
-	unserved := p.unserved(ctx, failed)
+	unserved := p.unserved(ctx)
 	err := p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		unserved := maps.Clone(unserved)
-		p.putLost(tx, failed.slots, unserved)
 		if last, known := uptimes.Read(tx, uptimeID); !known {
 			nowMs := p.Catalog.SteadyMs()
 			p.write(tx, uptime{AtMs: nowMs, DueMs: nowMs + p.beat().Milliseconds()}, unserved)
-		} else if len(unserved) > 0 || p.due(&last) {
+		} else if p.due(&last) {
 			p.write(tx, p.shortened(last), unserved)
 		}
 		return nil
 	})
-	if err != nil {
-		p.debts.putBack(failed)
-		return err
+	if err == nil {
+		p.away = false
 	}
-	p.wroteMs = p.Catalog.SteadyMs()
-	p.away = false
-	p.cuts = nil
-	return nil
+	return err
 }
 
-// recordFailures adds failures to the last uptime entry, and leaves its times as they are. It is for a coordinator that has
-// failed its probe, as one that is short of CPU does. Agents that it still answers stay with it, so no other sees them refused.
-func (p *Recorder) recordFailures(ctx context.Context, failed failures) error {
+// saveFailures is no uptime, so it needs no probe. A coordinator that is short of CPU fails that, but agents that it still
+// answers stay with it, and no other sees them refused.
+func (p *Recorder) saveFailures(ctx context.Context) error {
+	if p.waited(p.lookedMs, failuresEveryMs) {
+		p.lookForCuts(ctx)
+	}
+	if !p.waited(p.savedMs, failuresEveryMs) {
+		return nil
+	}
+	lost := p.debts.take()
+	if len(lost)+len(p.cuts) == 0 {
+		return nil
+	}
 	err := p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		unserved := maps.Clone(failed.areas)
-		p.putLost(tx, failed.slots, unserved)
-		if last, known := uptimes.Read(tx, uptimeID); known && len(unserved) > 0 {
-			uptimes.Put(tx, uptimeID, last.with(unserved))
-		}
+		putOutages(tx, append(p.putLost(tx, lost), p.cuts...))
 		return nil
 	})
 	if err != nil {
-		p.debts.putBack(failed)
+		p.debts.putBack(lost)
 		return err
 	}
-	p.wroteMs = p.Catalog.SteadyMs()
+	p.savedMs = p.Catalog.SteadyMs()
+	p.cuts = nil
 	return nil
 }
 
@@ -225,24 +189,16 @@ func (p *Recorder) reachable(ctx context.Context) bool {
 	return err == nil
 }
 
-// unserved returns the watched areas' failures, each with when it began if that is known.
-func (p *Recorder) unserved(ctx context.Context, failed failures) map[refusal]int64 {
-	unserved := map[refusal]int64{}
+// unserved returns the watched areas that lack verifiers.
+func (p *Recorder) unserved(ctx context.Context) (areas []string) {
 	// A late entry is an outage for every tenant. So areas are tried in random order, while there is time.
 	enough := time.Now().Add(TickEvery)
 	for area, s := range p.areas {
-		for _, kind := range refusalKinds {
-			if atMs, refused := failed.areas[refusal{area, kind}]; refused {
-				unserved[refusal{area, kind}] = atMs
-			} else if kind == fault && time.Now().Before(enough) && p.uncovered(ctx, s) {
-				unserved[refusal{area, kind}] = never
-			}
-		}
-		if fromMs, cut := p.cuts[area]; cut {
-			unserved[refusal{area, fault}] = min(fromMs, cmp.Or(unserved[refusal{area, fault}], never))
+		if time.Now().Before(enough) && p.uncovered(ctx, s) {
+			areas = append(areas, area)
 		}
 	}
-	return unserved
+	return areas
 }
 
 // uncovered reports whether the service lacks the verifiers for an area, through no doing of its tenant.
@@ -254,22 +210,37 @@ func (p *Recorder) uncovered(ctx context.Context, s sample) bool {
 	return p.owed(before, s.tenant, s.region) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) && p.owed(p.Catalog.Snapshot(), s.tenant, s.region)
 }
 
-// lookForCuts finds the areas whose verifiers have lacked UDP since it last looked, and when that began.
+// lookForCuts notes the verifiers that have lacked UDP since it last looked, and the areas that have none to stand in for them.
 func (p *Recorder) lookForCuts(ctx context.Context) {
 	nowMs, enough := p.Catalog.SteadyMs(), time.Now().Add(TickEvery)
 	within := min(max(0, time.Duration(nowMs-p.lookedMs)*time.Millisecond), slowestBeat) + TickEvery
 	p.lookedMs = nowMs
-	for area, s := range p.areas {
-		if _, known := p.cuts[area]; known || time.Now().After(enough) {
-			continue
-		}
-		if ago := p.Checks.CutOff(ctx, s.tenant, s.region, s.at, within); ago > 0 && p.owed(p.Catalog.Snapshot(), s.tenant, s.region) {
-			if p.cuts == nil {
-				p.cuts = map[string]int64{}
-			}
-			p.cuts[area] = nowMs - ago.Milliseconds()
+	if len(p.areas) > 0 && narrowExcuses.On(p.Catalog.Snapshot().Version()) {
+		for verifier, ago := range p.Checks.WithoutUDP(within) {
+			p.noteCut(verifierArea+verifier, ago)
 		}
 	}
+	for area, s := range p.areas {
+		if time.Now().After(enough) {
+			break
+		}
+		if ago := p.Checks.CutOff(ctx, s.tenant, s.region, s.at, within); ago > 0 && p.owed(p.Catalog.Snapshot(), s.tenant, s.region) {
+			p.noteCut(area, ago)
+		}
+	}
+	p.cuts = joined(p.cuts)
+}
+
+// noteCut gives a cut an end that lies a beat ahead. While it lasts, some coordinator puts that end off before it comes.
+func (p *Recorder) noteCut(area string, ago time.Duration) {
+	cut := outage{Area: area, FromMs: p.lookedMs - ago.Milliseconds(), ToMs: p.lookedMs + 2*failuresEveryMs}
+	for _, o := range pastOutages.All(p.Catalog.Snapshot(), "") {
+		if o.touches(cut) && o.FromMs <= cut.FromMs && cut.ToMs <= o.ToMs {
+			return
+		}
+	}
+	cut.ToMs += p.beat().Milliseconds()
+	p.cuts = append(p.cuts, cut)
 }
 
 // recordEpoch records that an epoch began after the last uptime entry. That ended the open challenges, however brief the outage.
@@ -279,12 +250,12 @@ func recordEpoch(tx *catalog.Tx, nowMs int64) {
 	}
 }
 
-// write dates each new refusal from the last entry, or from its time in unserved if that is earlier.
-func (p *Recorder) write(tx *catalog.Tx, last uptime, unserved map[refusal]int64) {
+// write dates each new lack of verifiers from the last entry.
+func (p *Recorder) write(tx *catalog.Tx, last uptime, unserved []string) {
 	now := max(p.Catalog.SteadyMs(), last.AtMs)
-	next := newUptime(now, now+(2*p.beat()+TickEvery).Milliseconds())
-	for each, fromMs := range unserved {
-		next.since(each.kind)[each.area] = min(last.AtMs, fromMs)
+	next := uptime{AtMs: now, DueMs: now + (2*p.beat() + TickEvery).Milliseconds(), Open: map[string]int64{}}
+	for _, area := range unserved {
+		next.Open[area] = last.AtMs
 	}
 	ended := 0
 	for _, o := range last.openAt(now) {

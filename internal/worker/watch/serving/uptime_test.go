@@ -110,10 +110,14 @@ func TestBeforeVersion2ALeapThatIsUndoneExcusesNoLaterTime(t *testing.T) {
 
 // An agent keeps to a coordinator that answers, and takes a refusal for full verifiers to no other.
 func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
-	for _, v := range []version.Cluster{version.V1, version.Newest} {
+	for _, v := range []version.Cluster{version.V1, version.V2, version.Newest} {
 		r := newRigAt(t, v, 60)
 		r.two.unanswered = errUnforeseen
 		r.two.refusal = errFull
+		whose := ""
+		if narrowExcuses.On(v) {
+			whose = r.web.Stamp
+		}
 		for range 3 {
 			r.untilMoment()
 			refusedMs := r.nowMs()
@@ -122,13 +126,13 @@ func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
 				require.Error(t, err)
 			}
 			r.pass(slowestBeat)
-			assert.True(t, covers(r.excuses(excuse.Refusing, ""), refusedMs))
+			assert.True(t, covers(r.excuses(excuse.Refusing, whose), refusedMs))
 			assert.Equal(t, v != version.V1, covers(r.excuses(excuse.Down, r.db.Stamp), refusedMs))
 			r.endSlot()
 		}
 		assert.Equal(t, v == version.V1, len(r.excuses(excuse.LostSlots, "")) > 0)
 		assert.Empty(t, r.excuses(excuse.Down, ""))
-		assert.False(t, covers(r.excuses(excuse.Refusing, ""), r.nowMs()), "the other's next entry ends it")
+		assert.False(t, covers(r.excuses(excuse.Refusing, whose), r.nowMs()), "it has an end")
 	}
 }
 
@@ -152,7 +156,7 @@ func TestRefusalsAreRecordedAfterAProbeThatHangsForTheWholeTick(t *testing.T) {
 	r.two.unanswered = context.DeadlineExceeded
 	r.two.refusal = errFull
 	r.pass(slowestBeat)
-	r.dateMs += failuresEveryMs
+	r.dateMs += slowestBeat.Milliseconds() // An uptime entry is due, and so a probe.
 	refusedMs := r.nowMs()
 	_, err := r.two.ask(r.web)
 	require.Error(t, err)
@@ -161,5 +165,5 @@ func TestRefusalsAreRecordedAfterAProbeThatHangsForTheWholeTick(t *testing.T) {
 	require.Error(t, r.two.Tick(tick))
 	r.two.probing = func() { t.Error("the next tick was spent on a probe too") }
 	r.pass(TickEvery)
-	assert.True(t, covers(r.excuses(excuse.Refusing, ""), refusedMs))
+	assert.True(t, covers(r.excuses(excuse.Refusing, r.web.Stamp), refusedMs))
 }

@@ -31,7 +31,7 @@ func (s *Server) Wait(toMs int64) { s.AtMs = max(s.AtMs, toMs) }
 func (s *Server) Edit(next Terms, before, after *Excuses) (counts SlotCounts) {
 	old := s.Terms
 	if s.RemovedMs != 0 {
-		s.Pace.comeBack(s.RemovedMs, s.AtMs, before.down)
+		s.Pace.comeBack(s.RemovedMs, s.AtMs, before.unserved)
 		s.RemovedMs = 0
 	} else {
 		counts = s.leaveSlots(&next, before)
@@ -46,9 +46,9 @@ func (s *Server) Edit(next Terms, before, after *Excuses) (counts SlotCounts) {
 	s.Confirmation.ForMs = min(s.Confirmation.ForMs, Patience*next.IntervalMs)
 	s.prolongProofs()
 	s.enterSlots(&old)
-	s.Pace.expect(next.IntervalMs, s.AtMs, after.down)
+	s.Pace.expect(next.IntervalMs, s.AtMs, after.unserved)
 	if next.Data != "" && (!sameSlots(&old, &next) || old.Data != next.Data) {
-		s.Pace.interrupt(s.AtMs, after.down)
+		s.Pace.interrupt(s.AtMs, after.unserved)
 	}
 	return counts
 }
@@ -69,7 +69,7 @@ func (s *Server) reenrol(next Terms) {
 
 	s.Terms = next
 	s.Pace.Fresh = true
-	s.Confirmation = Confirmation{}
+	s.Confirmation = Confirmation{Border: s.Confirmation.Border} // Its witnesses were chosen under that.
 	s.Last = LastCheck{NoData: s.Last.NoData}
 	s.Proofs = s.Proofs.each(func(p *Proof) bool {
 		p.Cited = Citation{} // A statement can cite a verdict only for the enrolment that it was made under.
@@ -77,6 +77,7 @@ func (s *Server) reenrol(next Terms) {
 	})
 	if next.Region != old.Region {
 		s.Proofs = s.Proofs.overruled()
+		s.Confirmation.Border = Hash{}
 	}
 	if next.Key != old.Key {
 		s.Site.Seen = Sighting{}

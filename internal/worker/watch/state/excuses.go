@@ -11,9 +11,12 @@ import (
 
 // Excuses are the service's own faults, as they bear on one server. The zero value has none.
 type Excuses struct {
-	// down is the time that is no silence. faults excuses each slot that it touches, and lost each that begins in it or next after it.
-	down, faults, lost downtime
-	knownMs            int64
+	// down is the outages, and unserved the time that is no silence: those, and the refusals of this server. A refusal says
+	// nothing of a check that was served.
+	down, unserved downtime
+	// faults excuses each slot that it touches, and lost each that begins in it or next after it.
+	faults, lost downtime
+	knownMs      int64
 }
 
 // An Excuser sorts a tenant's excuses by server. It belongs to one goroutine.
@@ -22,12 +25,18 @@ type Excuser struct {
 	// named has the places in the record of each enrolment's own excuses, and under "" of the rest. Enrolments with none have the same in a region.
 	named map[string][]int
 	known map[[2]string]*Excuses
+	// noUDP is by verifier.
+	noUDP map[string]downtime
 }
 
 // NewExcuser keeps the record, which must not change.
 func NewExcuser(record excuse.Record) *Excuser {
-	e := &Excuser{record: record, named: map[string][]int{}, known: map[[2]string]*Excuses{}}
+	e := &Excuser{record: record, named: map[string][]int{}, known: map[[2]string]*Excuses{}, noUDP: map[string]downtime{}}
 	for i, each := range record.All {
+		if each.Kind == excuse.NoUDP {
+			e.noUDP[each.Verifier] = e.noUDP[each.Verifier].with(each)
+			continue
+		}
 		e.named[each.Stamp] = append(e.named[each.Stamp], i)
 	}
 	return e
@@ -35,7 +44,12 @@ func NewExcuser(record excuse.Record) *Excuser {
 
 // Fork returns the same for another goroutine.
 func (e *Excuser) Fork() *Excuser {
-	return &Excuser{record: e.record, named: e.named, known: maps.Clone(e.known)}
+	return &Excuser{record: e.record, named: e.named, known: maps.Clone(e.known), noUDP: e.noUDP}
+}
+
+// LackedUDP reports whether a verifier did at any time from one to another.
+func (e *Excuser) LackedUDP(verifier string, fromMs, toMs int64) bool {
+	return len(e.noUDP[verifier].within(fromMs, toMs+1)) > 0
 }
 
 // For returns those of an enrolment in a region. With no enrolment, it returns those that hold for all there.
@@ -54,15 +68,16 @@ func (e *Excuser) For(region, enrolment string) *Excuses {
 		if each.Region != "" && each.Region != region {
 			continue
 		}
-		if each.Kind != excuse.LostSlots {
-			x.down = x.down.with(each)
-		}
-		switch each.Kind {
-		case excuse.Down:
-			x.faults = x.faults.with(each)
-		case excuse.LostSlots:
+		if each.Kind == excuse.LostSlots {
 			x.lost = x.lost.with(each)
-		case excuse.Refusing:
+			continue
+		}
+		x.unserved = x.unserved.with(each)
+		if each.Kind == excuse.Down {
+			x.faults = x.faults.with(each)
+		}
+		if each.Kind == excuse.Down || each.Stamp == "" {
+			x.down = x.down.with(each)
 		}
 	}
 	e.known[[2]string{region, enrolment}] = x

@@ -59,7 +59,7 @@ func (s *Server) Sample(x *Excuses, nowMs int64) Sample {
 		sample.reading = quicker(s.Trips.Second, s.Trips.SecondBefore)
 	}
 	seenMs := s.Site.AddressMs + s.Pace.waitedMs() - s.Pace.HeardMs
-	if !s.Site.Address.IsValid() || x.down.working(seenMs, nowMs) > Patience*s.Pace.IntervalMs {
+	if !s.Site.Address.IsValid() || x.unserved.working(seenMs, nowMs) > Patience*s.Pace.IntervalMs {
 		return sample
 	}
 	sample.network = NetworkOf(s.Site.Address)

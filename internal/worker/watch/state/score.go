@@ -29,6 +29,10 @@ type Answers struct {
 	Slow map[string]uint8
 	// Anchors are set if it was CONFIRMED.
 	Anchors Witnesses
+	// Marginal are the verifiers that measured it, but had no limit or one that leaves its usual answer no time to spare.
+	Marginal []string
+	// Hindered says that one of its verifiers lacked UDP.
+	Hindered bool
 }
 
 func (a *Answers) slowAt(witnesses Witnesses) (slow []uint8) {
@@ -116,11 +120,20 @@ func (s *Server) scoreSlot(v *Verdict, x *Excuses) (counts SlotCounts) {
 	if answers.MomentMs > score.EditedMs+lifeMs+LeadMs { // By then every coordinator knew of the edit.
 		score.LearnsMs, score.EditedMs = 0, 0
 	}
-	if x.excusesSlot(slots, answers.MomentMs) {
+	if answers.Hindered || x.excusesSlot(slots, answers.MomentMs) {
 		score.addTroubled(answers)
 		return counts
 	}
-	slow := answers.slowAt(s.witnesses())
+	// Under another border a witness may be outside, or so near it that every honest answer is slow.
+	witnesses, redrawn := s.witnesses(), s.Confirmation.Border != v.Asked.Border
+	for i, name := range witnesses {
+		if redrawn && slices.Contains(answers.Marginal, name) {
+			witnesses[i] = ""
+			// A host can bring this about in each unlucky slot by adding delay, so the lucky one that follows earns it nothing.
+			score.HeldUntilMs = max(score.HeldUntilMs, slots.Start(slot+2))
+		}
+	}
+	slow := answers.slowAt(witnesses)
 	if len(slow) == 0 {
 		slow = answers.slowAt(answers.Anchors)
 	}

@@ -59,7 +59,7 @@ func (s *Server) lastAsIs(fromMs int64, x *Excuses) int64 {
 		s.Confirmation.AtMs + s.Confirmation.ForMs,
 		x.down.after(s.Confirmation.AtMs, s.Confirmation.ForMs),
 		s.Pace.silentAfterMs(nil),
-		s.Pace.silentAfterMs(x.down),
+		s.Pace.silentAfterMs(x.unserved),
 	} {
 		if endMs >= fromMs {
 			lastMs = min(lastMs, endMs)
@@ -104,7 +104,7 @@ func (s *Server) standingAt(nowMs, knownMs int64, x *Excuses) Standing {
 // byChecks counts whatever raises or clears a flag in time in which the service is known to have worked.
 func (s *Server) byChecks(nowMs, knownMs int64, x *Excuses) Standing {
 	switch {
-	case s.Pace.silent(knownMs, x.down):
+	case s.Pace.silent(knownMs, x.unserved):
 		return Standing{api.StateSilent, s.whySilent()}
 	case s.Score.Flagged && s.scored():
 		return Standing{api.StateUnconfirmed, api.CauseSlowAnswers}

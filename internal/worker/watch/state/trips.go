@@ -48,18 +48,24 @@ func quicker(a, b Reading) Reading {
 	return a
 }
 
+// standsIn reports whether a reading is from a farther town than the usual one.
+func (r Reading) standsIn(usual Reading) bool { return r.NearKm > usual.NearKm+api.SiteErrorKm }
+
 // suspicion says what is wrong with a reading from a server at its site, if anything is.
 func suspicion(r, usual Reading) api.Cause {
-	// A farther verifier, picked when the nearest are down, has a longer detour.
-	farther := max(1, float64(r.NearKm+NearbyKm)/float64(usual.NearKm+NearbyKm))
+	// A farther verifier, picked when the nearest are down, has a route of its own, of whose detour the usual says nothing.
+	detourKm, unknownKm := (slowestStretch-1)*float64(r.NearKm), 0.0
+	if r.standsIn(usual) {
+		unknownKm = detourKm
+	}
 	switch excess := float64(r.ExcessKm); {
 	case r.Unreachable:
 		return api.CauseUnreachable
 	case !r.measured():
 		return ""
-	case excess > (slowestStretch-1)*float64(r.NearKm)+slowestAccessKm:
+	case excess > detourKm+slowestAccessKm:
 		return api.CauseTooFar
-	case usual.measured() && excess > 2*farther*float64(max(usual.ExcessKm, 0))+2*api.SiteErrorKm:
+	case usual.measured() && excess > 2*float64(max(usual.ExcessKm, 0))+2*api.SiteErrorKm+unknownKm:
 		return api.CauseSlower
 	}
 	return ""
@@ -122,6 +128,9 @@ func (s *Server) takeTrip(v *Verdict, down downtime) {
 	// A suspect server must not be cleared because the verifiers that gave the evidence against it have failed.
 	lesser := v.Outcome != api.Confirmed && (v.Spoiled || v.NearestKm > t.NearestKm+NearbyKm)
 	if v.Best.AtMs == 0 || lesser && t.NearestKm != 0 && t.suspect(usual) {
+		return
+	}
+	if v.Outcome != api.Confirmed && t.suspect(usual) && usual.measured() && v.Best.standsIn(usual) && t.Recent[0].measured() && !t.Recent[0].standsIn(usual) {
 		return
 	}
 	t.SecondBefore = t.Second
