@@ -125,3 +125,22 @@ func TestRefusalsOfOneServerHideNeitherItsSlownessNorAnothersSilence(t *testing.
 	assert.Equal(t, "unconfirmed too_far", r.state("db"))
 	assert.Equal(t, "silent stopped", r.state("stopped"))
 }
+
+func TestAServerWithDataHasAnIntervalBeyondItsNextChallenge(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.change("db", api.ServerChange{IntervalSeconds: 5})
+	serve := func(seconds int) {
+		for range seconds {
+			r.fail(time.Second)
+			require.NoError(t, r.uptimeRecorder.tick(t.Context()))
+		}
+	}
+	serve(60)
+	r.check("db", r.slot(0))
+	serve(15)
+	assert.Empty(t, r.flags())
+	serve(1)
+	assert.Equal(t, "silent stopped", r.state("db"))
+}

@@ -166,7 +166,11 @@ func (h History) silent(nowMs, knownMs int64) answer {
 	heardMs, intervalMs := max(latest.AtMs, enrolledMs), h.now().IntervalMs
 	_, longestMs := h.intervals(heardMs - checkLifeMs)
 	edited := len(h.since(heardMs-checkLifeMs)) > 1 || latest.AtMs == 0
-	overdue := func(ms int64) bool { return h.working(heardMs, ms) > 2*intervalMs }
+	dueMs := intervalMs
+	if h.now().Data != 0 {
+		dueMs = 2 * h.now().SlotMs
+	}
+	overdue := func(ms int64) bool { return h.working(heardMs, ms) > dueMs+intervalMs }
 	pauseMs := min(intervalMs*4/5, longestPauseMs)
 	if edited {
 		overdue = func(ms int64) bool {

@@ -44,7 +44,7 @@ type Pace struct {
 	// shorter intervals once one has been made longer again. That was last at LengthenedMs.
 	Reprieves    int   `json:"reprieves,omitzero"`
 	LengthenedMs int64 `json:"lengthened_ms,omitzero"`
-	// GraceMs is when it must have had a check, after an enrolment or an edit that can have cost it one.
+	// GraceMs is when it must have had a check, after an enrolment, an edit that can have cost it one, or a slot that is long for its interval.
 	GraceMs int64 `json:"grace_ms,omitzero"`
 	// AsleepMs is when an agent that does not poll will ask again, at the latest. Only a check moves it.
 	AsleepMs int64 `json:"asleep_ms,omitzero"`
@@ -58,6 +58,11 @@ func newPace(intervalMs, nowMs int64) Pace {
 func (p *Pace) hear(terms *Terms, nowMs int64) {
 	*p = Pace{CheckedMs: nowMs, HeardMs: max(nowMs, p.HeardMs), IntervalMs: terms.IntervalMs}
 	p.sleep(terms, nowMs)
+	// Its next challenge comes within two slots. At the shortest intervals that is over one, and it still gets one more to find
+	// a coordinator that works.
+	if dueMs := 2 * api.SlotLength(terms.interval()).Milliseconds(); terms.Data != "" && dueMs > terms.IntervalMs {
+		p.GraceMs = nowMs + dueMs + terms.IntervalMs
+	}
 	if terms.justShortened(nowMs) {
 		p.WakesMs = min(nowMs+terms.OldIntervalMs, p.learnsOf(terms.ShortenedMs))
 	}
