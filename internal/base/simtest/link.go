@@ -21,6 +21,8 @@ type Link struct {
 	// Loss is the share of datagrams that is lost, and of a stream's writes that must be sent again. 1 cuts the link,
 	// and closes no connection.
 	Loss float64
+	// NoUDP loses every datagram.
+	NoUDP bool
 }
 
 type route struct{ from, to netip.Addr }

@@ -59,7 +59,7 @@ func (p *port) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 	if p.closed {
 		return 0, net.ErrClosed
 	}
-	if n.overflow(way) == 0 && !n.loses(way) {
+	if n.overflow(way) == 0 && !n.loses(way) && !n.link(way).NoUDP {
 		sent := datagram{p.local, bytes.Clone(b)}
 		time.AfterFunc(time.Until(n.carry(way, len(b))), func() { n.deliver(sent, to) })
 	}
