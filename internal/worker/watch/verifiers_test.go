@@ -39,7 +39,7 @@ func TestVerifiersThatStandInNeitherRaiseNorClearAFlag(t *testing.T) {
 func (r *rig) loseAllUDP() {
 	r.noUDP = map[string]time.Duration{}
 	for _, v := range r.colorado.Verifiers {
-		r.noUDP[v.Listing.Verifier] = 5 * time.Second
+		r.noUDP[v.Verifier] = 5 * time.Second
 	}
 }
 

@@ -19,7 +19,6 @@ package serving
 import (
 	"context"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
@@ -30,8 +29,6 @@ import (
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/wire"
 )
-
-const never = int64(math.MaxInt64)
 
 // Ledger is the part of a ledger.Client that a Service needs.
 type Ledger interface {
