@@ -248,7 +248,11 @@ func (s *Session) check(ctx context.Context, address string, trigger api.Trigger
 	defer cancel()
 	_, news := s.state()
 	failed := func(err error) *checkResult { return &checkResult{address: address, news: news, err: err} }
-	verdict, previous, err := s.obtainNext(ctx, address, trigger)
+	previous, err := s.config.Previous.Load(ctx)
+	if err != nil {
+		return failed(fmt.Errorf("load the previous verdict: %w", err)), nil
+	}
+	verdict, err := s.obtain(ctx, s.ask(address, trigger, previous))
 	if err != nil {
 		return failed(err), nil
 	}
@@ -263,25 +267,6 @@ func (s *Session) check(ctx context.Context, address string, trigger api.Trigger
 		return failed(err), nil
 	}
 	return result, found
-}
-
-// obtainNext returns a verdict whose ask carried what the store still holds. If another session has saved one meanwhile,
-// it checks again, since the service has not compared the two.
-func (s *Session) obtainNext(ctx context.Context, address string, trigger api.Trigger) (verdict *api.Verdict, previous string, _ error) {
-	for {
-		stored, err := s.config.Previous.Load(ctx)
-		if err != nil {
-			return nil, "", fmt.Errorf("load the previous verdict: %w", err)
-		}
-		if verdict != nil && stored == previous {
-			return verdict, previous, nil
-		}
-		previous = stored
-		verdict, err = s.obtain(ctx, s.ask(address, trigger, previous))
-		if err != nil {
-			return nil, "", err
-		}
-	}
 }
 
 // obtain makes the check, and repeats it without what the service cannot take.

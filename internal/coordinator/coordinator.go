@@ -77,6 +77,7 @@ type Coordinator struct {
 	unanswered unanswered
 	lookups    *semaphore.Weighted
 	turns      *fair.Turns // for intricate regions
+	planning   *fair.Turns
 	promised   promisedTime
 	cold       atomic.Bool // it has yet to plan for its regions
 
@@ -119,6 +120,7 @@ func newOn(q *queue.Queue, config Config) *Coordinator {
 	c.called, c.saved = queue.NewLine(q, 1, c.saveSubmissions), queue.NewLine(q, 1, c.signVerdicts)
 	c.called.Pace = rate.NewLimiter(batchRate, batchBurst)
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, fair.NewTurns(intricateLimits()), semaphore.NewWeighted(maxLookups)
+	c.planning = newPlanning()
 	began := time.Now()
 	c.admission = admit.New(admit.Config{
 		Now:        func() time.Duration { return time.Since(began) },

@@ -104,9 +104,10 @@ func TestPlansAreMadeInTheirTenantsTurns(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := newRig(t)
 				r.putComb("small", 100)
+				r.turns.Charge(northline, 100*time.Hour) // Plans do not take the turns of intricate checks.
 				require.NoError(t, send(r, "US-CO", api.Policy{}))
 
-				r.turns.Charge(northline, 100*time.Hour)
+				r.planning.Charge(northline, 100*time.Hour)
 				require.NoError(t, send(r, "US-CO", api.Policy{}), "its plan is made")
 				require.Equal(t, api.CodeOverloaded, codeOf(send(r, "US-CO", api.Policy{TwoAnchors: true})))
 				_, err := r.Catalog.Sync(t.Context()) // It has gone stale during that wait.

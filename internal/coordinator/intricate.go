@@ -33,25 +33,25 @@ func intricateLimits() fair.Limits {
 }
 
 func refuseIntricate() error {
-	return api.RetryLater(api.CodeOverloaded, time.Second+rand.N(time.Second), "checks in intricate regions have used this tenant's share of the coordinator")
+	return api.RetryLater(api.CodeOverloaded, time.Second+rand.N(time.Second), "intricate or newly used regions have taken this tenant's share of the coordinator")
 }
 
 // onCore does one check's work, outside a batch. With intricate shapes it waits so long for the tenant's turn.
 func (c *Coordinator) onCore(ctx context.Context, wait time.Duration, tenant string, s shapes, work func()) error {
 	if s.intricate() {
-		return c.inTurn(ctx, wait, tenant, work)
+		return inTurn(ctx, c.turns, wait, tenant, work)
 	}
 	return c.inQueue(work)
 }
 
 // inTurn does work in the tenant's turn, for which it waits so long. If ctx ends first, it returns that one's error.
-func (c *Coordinator) inTurn(ctx context.Context, wait time.Duration, tenant string, work func()) error {
+func inTurn(ctx context.Context, turns *fair.Turns, wait time.Duration, tenant string, work func()) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	waiting, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	end, err := c.turns.Take(waiting, tenant)
+	end, err := turns.Take(waiting, tenant)
 	if err != nil {
 		return cmp.Or(ctx.Err(), refuseIntricate())
 	}

@@ -4,9 +4,17 @@ import (
 	"cmp"
 	"context"
 
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/lazy"
 	"regioncheck/internal/cluster/catalog"
 )
+
+// newPlanning returns turns apart from those of checks, which wait for far less time than a plan can take. No tenant gets all of them.
+func newPlanning() *fair.Turns {
+	limits := intricateLimits()
+	limits.All = limits.Each + 1
+	return fair.NewTurns(limits)
+}
 
 func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {
 	border, err := c.borderOf(ctx, tenant, name)
@@ -41,7 +49,7 @@ func (c *Coordinator) planForPicks(ctx context.Context, a *admitted) (*plan, err
 	if err != nil || p != nil && p.picker.Planned(a.Policy, p.load) {
 		return p, err
 	}
-	refusal := c.inTurn(ctx, longTurnWait, a.account, func() {
+	refusal := inTurn(ctx, c.planning, longTurnWait, a.account, func() {
 		if p, err = c.planOf(a.tenant, a.shapes.border); err == nil {
 			p.picker.Plan(a.Policy, p.load)
 		}

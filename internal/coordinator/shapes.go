@@ -67,7 +67,7 @@ func (c *Coordinator) chooseRegion(ctx context.Context, tenant string, ask *api.
 		edgesLeft -= shape.Region.CostOfContains(device, edgesLeft)
 		if edgesLeft >= 0 {
 			inside = shape.Region.Contains(device)
-		} else if err := c.inTurn(ctx, turnWait, tenant, func() { inside = shape.Region.Contains(device) }); err != nil {
+		} else if err := inTurn(ctx, c.turns, turnWait, tenant, func() { inside = shape.Region.Contains(device) }); err != nil {
 			return err
 		}
 		if inside {
