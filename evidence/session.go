@@ -246,6 +246,18 @@ func (s *Session) postponement(ctx context.Context, pass *checkResult, failure e
 func (s *Session) check(ctx context.Context, address string, trigger api.Trigger) (*checkResult, *Location) {
 	ctx, cancel := context.WithTimeout(ctx, stepLimit)
 	defer cancel()
+	for {
+		if result, found := s.tryCheck(ctx, address, trigger); !errors.Is(result.err, errOvertaken) {
+			return result, found
+		}
+	}
+}
+
+// errOvertaken says that another session saved a verdict during a check, so the service has not compared the two.
+// A refusal stands all the same, but a pass must be checked again.
+var errOvertaken = errors.New("another session has checked meanwhile")
+
+func (s *Session) tryCheck(ctx context.Context, address string, trigger api.Trigger) (*checkResult, *Location) {
 	_, news := s.state()
 	failed := func(err error) *checkResult { return &checkResult{address: address, news: news, err: err} }
 	previous, err := s.config.Previous.Load(ctx)
@@ -261,7 +273,7 @@ func (s *Session) check(ctx context.Context, address string, trigger api.Trigger
 	result.want.Address = api.Addresses{address}
 	found, err := s.weigh(ctx, result)
 	if err == nil || errors.Is(err, ErrStale) { // At the border a true verdict has no life at all.
-		err = errors.Join(err, s.remember(ctx, result.token, previous))
+		err = errors.Join(err, s.remember(ctx, result.token, previous, err == nil && found.Result != Neither))
 	}
 	if err != nil {
 		return failed(err), nil
@@ -285,7 +297,7 @@ func (s *Session) obtain(ctx context.Context, ask api.Ask) (*api.Verdict, error)
 }
 
 // remember takes a token that the gate has found true. It refuses an earlier one, which the subject may have kept.
-func (s *Session) remember(ctx context.Context, token, previous string) error {
+func (s *Session) remember(ctx context.Context, token, previous string, passes bool) error {
 	claims, _, err := signed.Peek[api.Claims](token)
 	if err != nil {
 		return err
@@ -294,6 +306,14 @@ func (s *Session) remember(ctx context.Context, token, previous string) error {
 		return fmt.Errorf("%w: the session has had it, or a later one", ErrStale)
 	}
 	s.newestSeq = claims.Seq
+	switch stored, err := s.config.Previous.Load(ctx); {
+	case err != nil:
+		return fmt.Errorf("load the previous verdict again: %w", err)
+	case stored != previous && passes:
+		return errOvertaken
+	case stored != previous:
+		return nil
+	}
 	if err := s.config.Previous.Save(ctx, token); err != nil {
 		return fmt.Errorf("save the verdict as the previous one: %w", err)
 	}

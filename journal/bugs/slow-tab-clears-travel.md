@@ -4,8 +4,12 @@
 
 **Cause.** A session loaded `previous` before its check, which can take 30 s, and saved its verdict without looking again. That verdict had never been compared with the one that it replaced. Go and Java did the same.
 
-**Fix.** All three load again after the check, and check again if the store has changed. The example ends only the check that a player opened last. Node and Java also take an empty string in the store for no verdict, as Go did.
+**Fix.** All three load again after the check, and save nothing if the store has changed. A refusal then stands, and a pass is checked again. In the example only the session that a player opened last can end its check or bet. Node and Java also take an empty string in the store for no verdict, as Go did.
+
+**A wrong first fix** threw an overtaken verdict away unread. The tester of this fix (a model) showed that a timer's refusal then left the old pass standing, and that the example still took a bet on a third, earlier session.
+
+**Cost.** A slow device can run out of time while another of the same subject checks every few seconds.
 
 **Left.** The store has no compare-and-set, so two checks that end within one write to it are each compared only with the verdict before them.
 
-**Test.** Two cases in `api/session-cases.json`, and "a check that a later one has overtaken takes no bet" for the example.
+**Test.** Three cases in `api/session-cases.json`, and "a check that a later one has overtaken takes no bet" for the example.

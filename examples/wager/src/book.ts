@@ -75,7 +75,7 @@ export class Book {
   readonly #sessions = new Map<string, { ask: Ask; challenge: string; submitted: Set<string> }>();
   /** Each player's newest verdict. It outlasts their sessions, so that opening another clears no doubt about travel. */
   readonly #newest = new Map<string, { session: string; verdict: string }>();
-  /** The session that each player opened last. No other may end its check, which began from an older verdict. */
+  /** The session that each player opened last. No other may bet, or end its check, which began from an older verdict. */
   readonly #lastOpened = new Map<string, string>();
 
   constructor(
@@ -92,7 +92,7 @@ export class Book {
   /** Starts a location check. The address is the one that the request came from. */
   async open({ player, subjectKey, device, prepared }: Visit, address: string): Promise<Opened> {
     const session = randomUUID();
-    this.#lastOpened.set(player, session);
+    if ((this.#keys.get(player) ?? subjectKey) === subjectKey) this.#lastOpened.set(player, session);
     const ask: Ask = {
       region,
       subject: player,
@@ -142,7 +142,9 @@ export class Book {
   async bet({ player, session }: Slip, address: string): Promise<Decision> {
     const [ask, newest, subjectKey] = [this.#sessions.get(session)?.ask, this.#newest.get(player), this.#keys.get(player)];
     if (!ask || !newest || !subjectKey) throw new RecheckError("there is no session");
-    if (newest.session !== session) throw new RecheckError("the player's last check is not this session's");
+    if (newest.session !== session || this.#lastOpened.get(player) !== session) {
+      throw new RecheckError("the player's last check is not this session's");
+    }
     if (ask.expect_address !== address) throw new RecheckError("the bet comes from another address than the last check");
     const { regionHash, nearKm } = this.rules;
     const want = { tenant, region, regionHash, subject: player, subjectKey, address, context: session };

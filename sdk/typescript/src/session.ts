@@ -173,31 +173,27 @@ export class Session {
   /** Needs the turn. It holds nothing, so a check that goes on after its time is up brings no pass. */
   async #check(address: string, trigger: Trigger, signal?: AbortSignal): Promise<Result> {
     const news = this.#news;
-    const ended = await within({ signal }, stepLimitMs, async (left): Promise<Obtained> => {
-      const [{ token, region }, previous] = await this.#obtainNext(address, trigger, left.toSignal());
-      left.throwIfAborted();
-      const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address };
-      const found = await this.#weigh({ token, want }).catch(async (error: unknown) => {
-        // At the border a true verdict has no life at all.
-        if (error instanceof GateError && error.code === "stale") await this.#remember(token, previous);
-        throw error;
-      });
-      await this.#remember(token, previous);
-      return { token, want, found };
-    }, "the check did not end").catch((error: unknown) => ({ error }));
+    const ended = await within({ signal }, stepLimitMs, (left) => this.#obtainNext(address, trigger, left), "the check did not end")
+      .catch((error: unknown) => ({ error }));
     return { address, news, ...ended };
   }
 
   /**
-   * Gives a verdict whose ask carried what the store still holds. If another session has saved one meanwhile, it checks
-   * again, since the service has not compared the two.
+   * If another session saves a verdict during the check, the service has not compared the two. A refusal stands all the
+   * same, but a pass is checked again.
    */
-  async #obtainNext(address: string, trigger: Trigger, signal: AbortSignal): Promise<[Verdict, string | undefined]> {
-    for (;;) {
-      const previous = await this.#load();
-      const verdict = await this.#obtain(this.#ask(address, trigger, previous), signal);
-      if ((await this.#load()) === previous) return [verdict, previous];
-    }
+  async #obtainNext(address: string, trigger: Trigger, left: Cancellation): Promise<Obtained> {
+    const previous = await this.#load();
+    const { token, region } = await this.#obtain(this.#ask(address, trigger, previous), left.toSignal());
+    left.throwIfAborted();
+    const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address };
+    const found = await this.#weigh({ token, want }).catch(async (error: unknown) => {
+      // At the border a true verdict has no life at all.
+      if (error instanceof GateError && error.code === "stale") await this.#remember(token, previous);
+      throw error;
+    });
+    const saved = await this.#remember(token, previous);
+    return saved || found.result === "neither" ? { token, want, found } : this.#obtainNext(address, trigger, left);
   }
 
   async #load(): Promise<string | undefined> {
@@ -220,14 +216,19 @@ export class Session {
     }
   }
 
-  /** Takes a token that the gate has found true. It refuses an earlier one, which the subject may have kept. */
-  async #remember(token: string, previous?: string): Promise<void> {
+  /**
+   * Saves a token that the gate has found true, unless the store has changed, and says whether it did. It refuses an
+   * earlier one, which the subject may have kept.
+   */
+  async #remember(token: string, previous?: string): Promise<boolean> {
     const claims = decodeJwt<Claims>(token);
     if (!(claims.seq > this.#newestSeq && follows(claims, previous))) {
       throw new GateError("stale", "the verdict is not fresh: the session has had it, or a later one");
     }
     this.#newestSeq = claims.seq;
+    if ((await this.#load()) !== previous) return false;
     await this.#previous.save(token);
+    return true;
   }
 
   async #weigh(result: Omit<Obtained, "found"> | { error: unknown }): Promise<Location> {

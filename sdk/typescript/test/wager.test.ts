@@ -153,7 +153,10 @@ test("a check that a later one has overtaken takes no bet", async () => {
   const answer = () => Promise.resolve({ token: "token" });
   const book = new Book({ challenge: answer, submit: answer }, {}, {});
   const open = () => book.open({ player: "ann", subjectKey: "key" }, "192.0.2.1");
+  const first = await open();
+  await book.prove(first);
   const slow = await open();
+  await assert.rejects(book.bet({ player: "ann", session: first.session }, "192.0.2.1"), /last check is not this session's/);
   await book.prove(await open());
   await assert.rejects(book.prove(slow), /later check/);
   await assert.rejects(book.bet({ player: "ann", session: slow.session }, "192.0.2.1"), /last check is not this session's/);

@@ -249,16 +249,14 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /**
+   * If another session saves a verdict during the check, the service has not compared the two. A refusal stands all the
+   * same, but a pass is checked again.
+   */
   private Obtained obtain(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
-    String previous;
-    Verdict verdict;
-    // If another session saves a verdict meanwhile, the service has not compared the two.
-    do {
-      previous = loadPrevious();
-      verdict = ask(address, trigger, previous);
-    } while (!Objects.equals(loadPrevious(), previous));
-    String region = verdict.region();
-    Want want = wants.stream().filter(one -> one.region().equals(region)).findFirst().orElse(wants.get(0)).address(address);
+    String previous = loadPrevious();
+    Verdict verdict = ask(address, trigger, previous);
+    Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0)).address(address);
     Location found;
     try {
       found = gate.locate(verdict.token(), want, nearKm);
@@ -268,8 +266,8 @@ public final class Session implements AutoCloseable {
       }
       throw e;
     }
-    remember(verdict.token(), previous);
-    return new Obtained(verdict.token(), want, found);
+    boolean stands = remember(verdict.token(), previous) || found.result() == Decision.NEITHER;
+    return stands ? new Obtained(verdict.token(), want, found) : obtain(address, trigger);
   }
 
   private String loadPrevious() throws IOException, InterruptedException {
@@ -299,12 +297,19 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** Takes a token that the gate has found true. It refuses an earlier one, which the subject may have kept. */
-  private void remember(String token, String previous) throws GateException, IOException, InterruptedException {
+  /**
+   * Saves a token that the gate has found true, unless the store has changed, and says whether it did. It refuses an
+   * earlier one, which the subject may have kept.
+   */
+  private boolean remember(String token, String previous) throws GateException, IOException, InterruptedException {
     Claims claims = Gate.claimsOf(token);
     boolean newest = follows(claims, previous) && claims.seq() > newestSeq.getAndAccumulate(claims.seq(), Math::max);
     GateException.require(newest, Code.STALE, "the verdict is not fresh: the session has had it, or a later one");
+    if (!Objects.equals(loadPrevious(), previous)) {
+      return false;
+    }
     store.save(token);
+    return true;
   }
 
   /** Says whether a verdict is later than a stored one. That may be of another cell, whose numbers say nothing here, so a later date will do too. */
