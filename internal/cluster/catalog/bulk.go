@@ -44,6 +44,14 @@ func (b Bulk[T]) PutOnceDecided(tx *Tx, id string, value T) {
 	}
 }
 
+// PutAtLast is Put for one Unlisted entry that tells at what steady time the change's last part was sent to the ledger.
+func (b Bulk[T]) PutAtLast(tx *Tx, entry func(steadyMs int64) (id string, value T)) {
+	tx.atLast = func() {
+		id, value := entry(tx.catalog.SteadyMs())
+		b.putIn(tx, &tx.parts[len(tx.parts)-1], id, &value)
+	}
+}
+
 // GetWithRevision is Get with the revision that last wrote the entry, or 0 if there is none.
 func (b Bulk[T]) GetWithRevision(ctx context.Context, c *Catalog, id string) (value T, rev uint64, err error) {
 	err = b.scan(ctx, c, id, id+"\x00", func(_ string, at uint64, found *T) { value, rev = *found, at })

@@ -24,7 +24,8 @@ type Tx struct {
 	guards   []ledger.Cond
 	parts    []ledger.Txn
 	cut      bool
-	decisive *int // the part after which the rest is sure to be saved, if that is not the last
+	decisive *int   // the part after which the rest is sure to be saved, if that is not the last
+	atLast   func() // adds to the last part, just before that is saved
 	resumed  bool
 	admitted bool
 	scale    int // of the allowance
@@ -114,11 +115,15 @@ func (tx *Tx) save(tenant string) error {
 	slices.SortFunc(tx.guards, func(a, b ledger.Cond) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Rev, b.Rev)) })
 	tx.guards = slices.Compact(tx.guards)
 	var next time.Time
-	for _, part := range tx.parts {
+	for i := range tx.parts {
 		if err := sleep.Until(tx.ctx, next); err != nil {
 			return fmt.Errorf("change the catalog: %w", err)
 		}
 		next = time.Now().Add(partEvery)
+		if i == len(tx.parts)-1 && tx.atLast != nil {
+			tx.atLast()
+		}
+		part := tx.parts[i]
 		part.If = tx.guards
 		allowance.spend(part)
 		rev, err := tx.catalog.store.Txn(tx.ctx, part)

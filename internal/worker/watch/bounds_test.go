@@ -101,10 +101,13 @@ func TestAListThatIsCutShortIsAppliedWholeOrNotAtAll(t *testing.T) {
 		want := map[string]int{"Denver": count}
 		if saved > 0 {
 			want = map[string]int{"Boulder": count - 1}
-			soon, cancel := context.WithTimeout(t.Context(), planPoll)
-			_, err = r.status(soon, cobalt)
-			cancel()
-			require.Error(t, err, "nobody reads half of it")
+			status, err := r.status(t.Context(), cobalt)
+			require.NoError(t, err)
+			shown := map[string]int{}
+			for _, s := range status.Servers {
+				shown[s.Site]++
+			}
+			require.Equal(t, want, shown, "nobody reads half of it")
 			_, err = r.tenant.ChangeServer(t.Context(), "s1", api.ServerChange{Site: "Golden"})
 			apitest.RequireProblem(t, err, api.CodeUnavailable, "being saved")
 		}

@@ -78,7 +78,7 @@ func (s *Service) present(ctx context.Context, tenant string) (ledger.Head, *cat
 	if err != nil {
 		return head, nil, err
 	}
-	snapshot, err := s.syncWhole(ctx, tenant)
+	snapshot, err := s.Catalog.Sync(ctx)
 	if err == nil && snapshot.Timeline().LastEpoch() != before { // The head's date may be of either epoch.
 		err = errOvertaken
 	}
@@ -220,9 +220,6 @@ func waitFor(servers int) time.Duration { return followWait + time.Duration(serv
 // keepUp follows a tenant's new verdicts, and when a census is due, adds what it shows to the feed.
 func (s *Service) keepUp(ctx context.Context, tenant string) error {
 	snapshot, f := s.Catalog.Snapshot(), s.follower(tenant)
-	if unfinished.RevisionOf(snapshot, tenant) != 0 { // Other tenants must not wait for its list.
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, waitFor(servers.Count(snapshot, scoped(tenant, ""))))
 	defer cancel()
 	sameDay := s.Catalog.SteadyMs() < f.dayEndMs.Load() && snapshot.Timeline().LastEpoch() == f.epoch.Load()

@@ -34,19 +34,21 @@ func gapsOf(rows []*row, from, to time.Time, inPeriod func(span) int64) (gaps []
 	return gaps
 }
 
-// absence is a time in which a statement's server was in a gap, and after which it came back.
+// absence is a time in which a statement's server was in a gap, and after which it came back. The gap may have begun before the period.
 type absence struct {
 	row *row
-	// before is its last version so far, and back the number of the edit that ended the gap.
+	// before is its last version so far, if one is known, and back the number of the edit that ended the gap.
 	before *server
 	back   uint64
+	// first is the part that follows, if the statement has none before.
+	first *part
 }
 
 // owner is the same for all the versions of one name, even after its erasure.
 func (s *server) owner() [2]string { return [2]string{s.Name, s.ErasedAs} }
 
 // editsOf compares each version of a server with the one before it, in rows that gapsOf has numbered.
-func editsOf(rows []*row) (edits []api.Edit, absences map[[2]string][]*absence) {
+func editsOf(rows []*row, from time.Time) (edits []api.Edit, absences map[[2]string][]*absence) {
 	var before *part
 	absences = map[[2]string][]*absence{}
 	for i, r := range rows {
@@ -54,10 +56,13 @@ func editsOf(rows []*row) (edits []api.Edit, absences map[[2]string][]*absence) 
 			before = nil
 		}
 		for _, p := range r.parts {
+			if before == nil && p.of != nil && r.From.After(from) {
+				absences[p.of.owner()] = []*absence{{row: r, back: p.of.Began.Number, first: p}}
+			}
 			if before != nil && before.version != p.version {
 				edits = append(edits, api.Edit{Server: r.Name, Number: r.Number, At: instant(p.fromMs), Changed: changes(before.of, p.of)})
 				if before.of != nil && p.of != nil && before.of.Ended != p.of.Began {
-					absences[p.of.owner()] = append(absences[p.of.owner()], &absence{r, before.of, p.of.Began.Number})
+					absences[p.of.owner()] = append(absences[p.of.owner()], &absence{row: r, before: before.of, back: p.of.Began.Number})
 				}
 			}
 			before = p
@@ -69,7 +74,7 @@ func editsOf(rows []*row) (edits []api.Edit, absences map[[2]string][]*absence) 
 // listEdits gives a statement its servers' edits, the earliest first. Those that were made in a gap begin versions of
 // which it has no account, so they are read from the former servers.
 func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row, sinceMs int64) (err error) {
-	edits, absences := editsOf(rows)
+	edits, absences := editsOf(rows, statement.WatchedFrom)
 	keepEarliest := func() {
 		slices.SortStableFunc(edits, func(a, b api.Edit) int { return a.At.Compare(b.At) })
 		more := max(0, len(edits)-api.MaxEdits)
@@ -77,6 +82,12 @@ func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows 
 	}
 	visit := func(_ string, version *server) {
 		for _, a := range absences[version.owner()] {
+			if a.before == nil {
+				if version.Ended.AtMs >= statement.WatchedFrom.UnixMilli() && version.Began.Number < a.back {
+					a.before = version
+				}
+				continue
+			}
 			if number := version.Began.Number; number < a.before.Ended.Number || number >= a.back || number == 0 {
 				continue
 			}
@@ -94,10 +105,22 @@ func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows 
 		edits = nil // Of two edits at one instant, the one in the gap comes first.
 		err = s.eachFormer(ctx, statement.Tenant, sinceMs-clockSlack.Milliseconds(), visit)
 		edits = append(edits, returns...)
+		edits = append(edits, firstReturns(absences)...)
 	}
 	keepEarliest()
 	statement.Edits = edits
 	return err
+}
+
+// firstReturns returns the edits that ended the gaps with which servers begin, if they were enrolled in those.
+func firstReturns(absences map[[2]string][]*absence) (edits []api.Edit) {
+	for _, own := range absences {
+		if a := own[0]; a.first != nil && a.before != nil {
+			edits = append(edits, api.Edit{Server: a.row.Name, Number: a.row.Number, At: instant(a.first.fromMs), Changed: changes(a.before, a.first.of)})
+		}
+	}
+	slices.SortFunc(edits, func(a, b api.Edit) int { return a.Number - b.Number })
+	return edits
 }
 
 // changes names the settings in which two versions differ. It gives no values, since a label may name another customer.

@@ -73,3 +73,33 @@ func TestAServerWhoseChecksAllPassedIsNeverCalledUnproven(t *testing.T) {
 	assert.Regexp(t, `unconfirmed +[1-9].*Its checks may have passed`, wording.Text(statement))
 	assert.NotContains(t, wording.Text(statement), "Not proven inside")
 }
+
+func TestAGapAcrossTheStartOfAPeriodCounts(t *testing.T) {
+	for _, others := range [][]string{nil, {"b", "c", "d"}} { // With the others, a day has an index.
+		r := newRig(t)
+		thirdDayMs := r.NowMs() + 2*dayMs
+		r.enrol(append(others, "a")...)
+		r.change("a", api.ServerChange{Labels: []string{"acme"}})
+		r.skip(23 * time.Hour)
+		r.change("a", api.ServerChange{Labels: []string{"another"}})
+		r.skip(30 * time.Hour)
+		r.change("a", api.ServerChange{Site: "Denver 2"})
+		r.skip(3 * time.Hour)
+		r.change("a", api.ServerChange{Labels: []string{"acme", "fresh"}})
+		backMs := r.NowMs()
+		r.check("a", honest)
+		r.serve(interval)
+
+		statement := r.stated("acme", thirdDayMs)
+		require.Equal(t, instant(thirdDayMs), statement.WatchedFrom)
+		require.Equal(t, backMs-thirdDayMs, statement.GapMs)
+		require.Len(t, statement.Edits, 2)
+		require.Equal(t, []string{"site"}, statement.Edits[0].Changed)
+		require.Equal(t, []string{"labels"}, statement.Edits[1].Changed)
+
+		statement = r.stated("fresh", thirdDayMs)
+		require.Equal(t, instant(backMs), statement.WatchedFrom)
+		require.Empty(t, statement.Gaps)
+		require.Empty(t, statement.Edits)
+	}
+}

@@ -18,7 +18,7 @@ const (
 )
 
 // A long plan is saved whole before its first part, and deleted with its last. From then on any coordinator can finish it,
-// and nothing else reads or changes the tenant's servers until one has. Both kinds are kept by tenant.
+// and nothing else changes the tenant's servers until one has. Both kinds are kept by tenant.
 var (
 	plans      = catalog.NewBulk[packed[plan]]("fleetplan").Unlisted()
 	unfinished = catalog.NewKind[mark]("fleetunfinished").Unlisted()
@@ -52,17 +52,28 @@ type step struct {
 func (p *plan) take(tx *catalog.Tx, tenant string, each step) {
 	id := scoped(tenant, each.Name)
 	if old, found := servers.Get(tx.Snapshot(), id); found {
-		former := *old
-		if former.Ended = p.Mark; each.Next == nil || each.Next.Stamp != old.Stamp {
-			former.UntilMs = p.NowMs
-		}
-		formerServers.Put(tx, formerID(tenant, p.Mark.AtMs, old.version()), former)
+		formerServers.Put(tx, formerID(tenant, p.Mark.AtMs, old.version()), *p.ended(old, each.Next))
 	}
 	if each.Next == nil {
 		servers.Delete(tx, id)
 	} else {
 		servers.Put(tx, id, *each.Next)
 	}
+}
+
+// ended returns a version as it is kept once the plan has replaced it with next, which may be nil.
+func (p *plan) ended(old, next *server) *server {
+	former := *old
+	former.Ended = p.Mark
+	if next == nil || next.Stamp != old.Stamp {
+		former.UntilMs = p.NowMs
+	}
+	return &former
+}
+
+func (p *plan) hasTaken(snapshot *catalog.Snapshot, tenant string, each step) bool {
+	now, found := servers.Get(snapshot, scoped(tenant, each.Name))
+	return found && now.Began == p.Mark || !found && each.Next == nil
 }
 
 // save saves the plan: in one part if it is short, and otherwise so that it will be finished.
@@ -86,8 +97,7 @@ func (p *plan) save(tx *catalog.Tx, tenant string) error {
 func (p *plan) finish(tx *catalog.Tx, tenant string) {
 	taken := 0
 	for _, each := range p.Steps {
-		now, found := servers.Get(tx.Snapshot(), scoped(tenant, each.Name))
-		if found && now.Began == p.Mark || !found && each.Next == nil {
+		if p.hasTaken(tx.Snapshot(), tenant, each) {
 			continue
 		}
 		if taken++; taken%partSize == 1 && tx.Writes() {
@@ -98,6 +108,10 @@ func (p *plan) finish(tx *catalog.Tx, tenant string) {
 	}
 	plans.Delete(tx, tenant)
 	unfinished.Delete(tx, tenant)
+	savings.PutAtLast(tx, func(nowMs int64) (string, saving) {
+		done := saving{p.Mark, max(nowMs, p.Mark.AtMs)}
+		return savingID(tenant, done), done
+	})
 }
 
 // finishStored finishes the tenant's saved plan, if it has one.

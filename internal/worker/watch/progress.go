@@ -86,7 +86,7 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 	now := f.enrolments[stamp]
 	if now == nil { // It goes to whatever has the name now.
 		now = f.latest[asked.Name]
-		if now == nil || !f.Memories.Has(now.Stamp) || !asked.endedLately(f.LatestMs) {
+		if now == nil || !f.Memories.Has(now.Stamp) || !f.endedLately(asked, f.LatestMs) {
 			return nil
 		}
 	}
@@ -177,6 +177,7 @@ func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
 
 // pass moves a memory on to a time, through the borders that its region has had.
 func (f *fold) pass(s *server, m *state.Server, toMs int64, count func(state.Stretch)) {
+	f.awaitTerms(s, m, toMs)
 	for i, b := range f.borders[s.Region].since(m.AtMs) {
 		if i > 0 && b.fromMs > toMs {
 			break

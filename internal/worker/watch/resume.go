@@ -94,7 +94,7 @@ func (s *Service) resume(ctx context.Context, f *follower, at *fold, head ledger
 		sound = len(page.Saved) == 1 && page.Saved[0].Seq == f.Seq
 	}
 	// A tenant with no servers has no revision, and may have had some in between.
-	revision := watchers.RevisionOf(snapshot, tenant)
+	revision := editRevision(snapshot, tenant)
 	if sound && revision == f.revision && revision != 0 && f.last == lastEdit(snapshot, tenant) {
 		return nil
 	}
@@ -108,7 +108,7 @@ func (s *Service) resume(ctx context.Context, f *follower, at *fold, head ledger
 		if err != nil {
 			return err
 		}
-		if passed := len(next.edits) > 0 && next.edits[0].Seq < f.Seq; !sound || next.continues && !passed {
+		if passed := len(next.edits) > 0 && next.edits[0].Seq < f.Seq; !sound || next.continues && !passed && !f.outwaited(next, &f.progress) {
 			f.timeline, f.revision = next, revision
 			return nil
 		}

@@ -84,6 +84,11 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 		return nil, err
 	}
 	head, snapshot, days, today := b.head, b.snapshot, b.calendar, b.today
+	if unfinished.RevisionOf(snapshot, tenant) != 0 { // Its edits are read from the versions that the list ends.
+		if snapshot, err = s.syncWhole(ctx, tenant); err != nil {
+			return nil, err
+		}
+	}
 	pages := slices.DeleteFunc(days.pagesOf(span{fromMs, toMs}, never), func(p page) bool { return p.FromMs >= b.todayFromMs })
 	if today != nil {
 		pages = days.pagesSince(fromMs, today.ToMs)
@@ -95,6 +100,12 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 	}
 	if err := s.name(ctx, snapshot, tenant, pages[0].FromMs, sum.histories); err != nil {
 		return nil, err
+	}
+	if sum.firstMs() > pages[0].FromMs {
+		sum.usedBefore, err = s.wasInUse(ctx, tenant, label, days, pages[0])
+		if err != nil {
+			return nil, err
+		}
 	}
 	erased, err := removal.ErasedUpTo(ctx, s.Catalog, tenant)
 	if err != nil {
@@ -214,9 +225,12 @@ func (s *Service) name(ctx context.Context, snapshot *catalog.Snapshot, tenant s
 
 // findVersions fills in a map whose keys are versions, most of which were in force at a steady time or later.
 func (s *Service) findVersions(ctx context.Context, snapshot *catalog.Snapshot, tenant string, fromMs int64, versions map[string]*server) error {
-	stamps, left := make(map[string]bool, len(versions)), len(versions)
-	for version := range versions {
-		stamps[stampOf(version)] = true
+	stamps, left := make(map[string]bool, len(versions)), 0
+	for version, found := range versions {
+		if found == nil {
+			stamps[stampOf(version)] = true
+			left++
+		}
 	}
 	visit := func(_ string, each *server) {
 		if !stamps[each.Stamp] {
@@ -237,6 +251,20 @@ func (s *Service) findVersions(ctx context.Context, snapshot *catalog.Snapshot, 
 	for id, current := range servers.All(snapshot, scoped(tenant, "")) {
 		if visit(id, current); left == 0 {
 			return nil
+		}
+	}
+	rest, err := s.unsavedIn(ctx, snapshot, tenant)
+	if errors.Is(err, errOvertaken) {
+		if snapshot, err = s.Catalog.Sync(ctx); err == nil {
+			return s.findVersions(ctx, snapshot, tenant, fromMs, versions)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for name, next := range rest.next {
+		if next != nil {
+			visit(name, next)
 		}
 	}
 	if err := s.eachFormer(ctx, tenant, fromMs-clockSlack.Milliseconds(), visit); err != nil || left == 0 {

@@ -68,7 +68,7 @@ func (f *fold) settleAll(toMs int64) {
 			delete(f.enrolments, s.Stamp)
 		}
 	}
-	maps.DeleteFunc(f.ended, func(_ string, s *server) bool { return !s.endedLately(toMs) })
+	maps.DeleteFunc(f.ended, func(_ string, s *server) bool { return !f.endedLately(s, toMs) })
 	f.SettledMs = toMs
 	f.LatestMs = max(f.LatestMs, toMs)
 }

@@ -12,7 +12,7 @@ import (
 	"regioncheck/internal/worker/removal"
 )
 
-// lateMs is for how long after its mark an edit may be followed by verdicts that were asked for before it was saved.
+// lateMs is for how long after its mark, or its last part, an edit may be followed by verdicts that were asked for before it was saved.
 const lateMs = int64(5 * time.Minute / time.Millisecond)
 
 // lastEdits has each tenant's latest mark.
@@ -47,6 +47,8 @@ type timeline struct {
 	edits     []*edit
 	last      mark
 	continues bool
+	// savings are those of the long lists that may bear on what comes after the progress, by number.
+	savings map[uint64]saving
 	// borders are by region.
 	borders map[string]borders
 	// compareEveryMs is how often the accounts take in what servers show of one another. A status does so at once.
@@ -56,11 +58,20 @@ type timeline struct {
 }
 
 // timelineOf reads the versions of servers and borders that come after some progress, up to a snapshot.
+// It takes a list that is half saved as it will be.
 func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, tenant string, p *progress, nowMs int64) (*timeline, error) {
 	size := servers.Count(snapshot, scoped(tenant, ""))
 	t := &timeline{
 		enrolments: make(map[string]*server, size), ended: map[string]*server{}, latest: make(map[string]*server, size), borders: map[string]borders{},
 		last: lastEdit(snapshot, tenant),
+	}
+	rest, err := s.unsavedIn(ctx, snapshot, tenant)
+	if err != nil {
+		return nil, err
+	}
+	t.savings, err = s.savingsSince(ctx, snapshot, tenant, p.SettledMs-lateMs)
+	if err != nil {
+		return nil, err
 	}
 	t.continues = p.Edit == t.last || p.Edit.Number == 0
 	edits := map[uint64]*edit{}
@@ -79,12 +90,13 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 	}
 	// A recovery has already redacted the verdicts of such a server, so its time would count as silence.
 	erasing := removal.ErasingAgain(snapshot, tenant)
-	for _, current := range servers.All(snapshot, scoped(tenant, "")) {
-		if t.continues = t.continues || current.Began == p.Edit; !erasing(current.Name, current.keySinceMs()) {
+	takeCurrent := func(current *server) {
+		t.continues = t.continues || current.Began == p.Edit
+		if !erasing(current.Name, current.keySinceMs()) {
 			keep(current)
 		}
 	}
-	err := s.eachFormer(ctx, tenant, p.formerSinceMs(t.last), func(_ string, former *server) {
+	takeFormer := func(former *server) {
 		t.continues = t.continues || former.Began == p.Edit || former.Ended == p.Edit
 		switch number := former.Ended.Number; {
 		case former.ErasedAs != "", erasing(former.Name, former.keySinceMs()):
@@ -95,6 +107,23 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 			at(former.Ended).ended = append(at(former.Ended).ended, former)
 		case number <= p.Edit.Number && former.UntilMs != 0:
 			t.recall(former, p)
+		}
+	}
+	for _, each := range servers.All(snapshot, scoped(tenant, "")) {
+		if next, ends := rest.next[each.Name]; ends {
+			takeFormer(rest.ended(each, next))
+		} else {
+			takeCurrent(each)
+		}
+	}
+	for _, next := range rest.next {
+		if next != nil {
+			takeCurrent(next)
+		}
+	}
+	err = s.eachFormer(ctx, tenant, t.formerSinceMs(p), func(_ string, former *server) {
+		if _, taken := rest.next[former.Name]; !taken || former.Ended != rest.Mark { // Parts are saved during this read too.
+			takeFormer(former)
 		}
 	})
 	if err != nil {
@@ -114,17 +143,20 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 }
 
 // formerSinceMs is when the earliest version ended that a timeline needs.
-func (p *progress) formerSinceMs(last mark) int64 {
+func (t *timeline) formerSinceMs(p *progress) int64 {
 	sinceMs := min(p.Edit.AtMs, p.LatestMs-lateMs)
-	if last.Number == 0 && p.Seq != 0 {
+	if t.last.Number == 0 && p.Seq != 0 {
 		sinceMs = p.SettledMs
+	}
+	for _, list := range t.savings {
+		sinceMs = min(sinceMs, list.Edit.AtMs)
 	}
 	return sinceMs
 }
 
 // recall keeps the last version of an enrolment that the progress has seen end, if anything may yet need it.
 func (t *timeline) recall(former *server, p *progress) {
-	if former.endedLately(p.LatestMs) {
+	if t.endedLately(former, p.LatestMs) {
 		t.ended[former.Stamp] = former
 	}
 	known := t.latest[former.Name]
@@ -133,8 +165,8 @@ func (t *timeline) recall(former *server, p *progress) {
 	}
 }
 
-func (s *server) endedLately(nowMs int64) bool {
-	return s.Ended.Number != 0 && nowMs <= s.Ended.AtMs+lateMs
+func (t *timeline) endedLately(s *server, nowMs int64) bool {
+	return s.Ended.Number != 0 && nowMs <= max(s.Ended.AtMs, t.savings[s.Ended.Number].ToMs)+lateMs
 }
 
 func lastEdit(snapshot *catalog.Snapshot, tenant string) mark {

@@ -19,6 +19,8 @@ type total struct {
 	// dates are those of the period, and pages the ones so far.
 	dates span
 	pages []page
+	// usedBefore says that the label was in use before the period. It is set only if no server had it at the start.
+	usedBefore bool
 	// begun says that a day has been added.
 	begun       bool
 	after, last uint64
@@ -89,6 +91,15 @@ func (t *total) citable(c state.Citation) state.Citation {
 	return state.Citation{}
 }
 
+// firstMs is when the earliest of its accounts begins.
+func (t *total) firstMs() int64 {
+	firstMs := never
+	for _, h := range t.histories {
+		firstMs = min(firstMs, h.parts[0].fromMs)
+	}
+	return firstMs
+}
+
 // lastedMs returns how much of a span is in the period.
 func (t *total) lastedMs(s span) (ms int64) {
 	for _, p := range t.pages {
@@ -149,7 +160,10 @@ func (t *total) statement(gone func(name string) uint64) (*api.Statement, []*row
 		regions[r.Region] = true
 	}
 	// The tenant's other servers have no bearing on where the count begins.
-	s.WatchedFrom = slices.MinFunc(rows, func(a, b *row) int { return a.From.Compare(b.From) }).From
+	s.WatchedFrom = instant(t.firstMs())
+	if t.usedBefore {
+		s.WatchedFrom = instant(t.pages[0].FromMs)
+	}
 	s.Times, s.Gaps = sum.Times, gapsOf(rows, s.WatchedFrom, instant(t.pages[len(t.pages)-1].ToMs), t.lastedMs)
 	for _, gap := range s.Gaps {
 		s.GapMs += gap.LastedMs

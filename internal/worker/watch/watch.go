@@ -60,6 +60,7 @@ type Service struct {
 	Config
 	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
+	searches  sync.Map // labelSearch to the id of the day at which it was cut short
 	serving   *serving.Service
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int

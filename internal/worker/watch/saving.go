@@ -1,0 +1,93 @@
+package watch
+
+// A long list is one edit, which is dated before its first part. But each agent gets its new terms only once its own part is
+// saved, which can be minutes later. This file lets a fold go on meanwhile, and holds none of that wait against a server.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/state"
+)
+
+// savings has one entry for each long list, by savingID. It is written with the last part. Earlier releases ignore it.
+var savings = catalog.NewBulk[saving]("fleetsaving").Unlisted()
+
+// A saving lasts from an edit's mark until its last part.
+type saving struct {
+	Edit mark  `json:"edit"`
+	ToMs int64 `json:"to_ms"`
+}
+
+func savingID(tenant string, s saving) string {
+	return scoped(tenant, fmt.Sprintf("%015d/%d", max(s.ToMs, 0), s.Edit.Number))
+}
+
+// unsaved is what a snapshot lacks of a list. The zero value is that of a snapshot which is whole.
+type unsaved struct {
+	plan
+	// next has the version that each name will get, or nil if it will be removed.
+	next map[string]*server
+}
+
+// unsavedIn returns errOvertaken if the list has been finished since the snapshot.
+func (s *Service) unsavedIn(ctx context.Context, snapshot *catalog.Snapshot, tenant string) (unsaved, error) {
+	edit, found := unfinished.Get(snapshot, tenant)
+	if !found {
+		return unsaved{}, nil
+	}
+	kept, found, err := plans.Get(ctx, s.Catalog, tenant)
+	if err != nil || !found {
+		return unsaved{}, cmp.Or(err, errOvertaken)
+	}
+	p, err := kept.unpack()
+	if err != nil || p.Mark != *edit {
+		return unsaved{}, cmp.Or(err, errOvertaken)
+	}
+	rest := unsaved{*p, map[string]*server{}}
+	for _, each := range p.Steps {
+		if !p.hasTaken(snapshot, tenant, each) {
+			rest.next[each.Name] = each.Next
+		}
+	}
+	return rest, nil
+}
+
+// savingsSince returns those that ended since a time, by their edits' numbers. One that the snapshot has not seen end never does.
+func (s *Service) savingsSince(ctx context.Context, snapshot *catalog.Snapshot, tenant string, sinceMs int64) (map[uint64]saving, error) {
+	found := map[uint64]saving{}
+	err := savings.Each(ctx, s.Catalog, savingID(tenant, saving{ToMs: sinceMs}), scoped(tenant, ledger.LastKey), func(_ string, each *saving) {
+		found[each.Edit.Number] = *each
+	})
+	if edit, open := unfinished.Get(snapshot, tenant); open {
+		found[edit.Number] = saving{*edit, never - lateMs}
+	}
+	return found, err
+}
+
+// editRevision changes with each change to a tenant's servers, but not from one part of a list to the next.
+func editRevision(snapshot *catalog.Snapshot, tenant string) uint64 {
+	return cmp.Or(unfinished.RevisionOf(snapshot, tenant), watchers.RevisionOf(snapshot, tenant))
+}
+
+// outwaited reports whether a progress that followed one timeline has waited for a list after the next says that it was saved.
+func (t *timeline) outwaited(next *timeline, p *progress) bool {
+	was, is := t.savings[t.last.Number], next.savings[t.last.Number]
+	return was.ToMs > p.LatestMs && is.ToMs < p.LatestMs
+}
+
+// awaitTerms comes before a memory is moved on to a time. It takes in how much of that its version was still being saved.
+func (f *fold) awaitTerms(s *server, m *state.Server, toMs int64) {
+	list, long := f.savings[s.Began.Number]
+	if !long {
+		return
+	}
+	savedMs := min(toMs, list.ToMs)
+	m.AwaitTerms(savedMs, f.excuses(s))
+	if s.ShortenedMs == s.Began.AtMs {
+		m.Terms.ShortenedMs = savedMs
+	}
+}
