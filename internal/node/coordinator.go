@@ -116,6 +116,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, p.registry.KeepBackupKey)()
 	defer background(ctx, p.catalog.KeepExpiringKeys)()
 	defer background(ctx, p.registry.KeepExpiringTokens)()
+	defer background(ctx, p.catalog.KeepListingEarlierBorders)()
 	defer background(ctx, func(ctx context.Context) {
 		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, p.catalog.RedoBorders, p.catalog.RedoZones, p.catalog.RedoTenants,
 			func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })

@@ -136,3 +136,28 @@ func TestNoBorderIsListedWhileThePreviousReleaseMayReadTheLists(t *testing.T) {
 	b.upload(circle(t, 4, 1, 0))
 	require.False(t, b.store.Saved[0].AwaitsList())
 }
+
+func TestABorderFromBeforeTheUpgradeOutlastsARestore(t *testing.T) {
+	for _, points := range []int{4, 30_000} {
+		b := newBorders(t, version.V1)
+		finish := func() {
+			b.store.Finish()
+			b.current()
+			require.NoError(t, b.listEarlierBorders(t.Context()))
+		}
+		b.upload(circle(t, 4, 1, 0))
+		var corrected string
+		deliver := b.store.Lose(t, func() {
+			corrected = b.upload(circle(t, points, 20, 1))
+			finish()
+		})
+		// This lists the old border, since the list with the correction is late.
+		deliverOld := b.store.Lose(t, finish)
+		b.store.Finish()
+		deliver()
+		deliverOld()
+		b.redo()
+		require.Equal(t, points == 4, b.current() == corrected)
+		require.Equal(t, points != 4, b.refused())
+	}
+}

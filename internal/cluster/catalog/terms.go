@@ -12,6 +12,9 @@ import (
 // for a monotonic clock that runs a tenth slower than the one that counts it.
 const Lease = staleAfter + staleAfter/9
 
+// ServerKind is the kind of watched servers, which package watch declares.
+const ServerKind = "server"
+
 // TermsChanged is when this process last read a change to the terms of checks, which is no earlier than that change was
 // saved. A read of the whole catalog counts as one.
 func (s *Snapshot) TermsChanged() time.Time { return s.termsChanged }
@@ -22,12 +25,12 @@ func (s *Snapshot) termsChangeWith(changes ledger.Changes) bool {
 }
 
 // isTerm reports whether a coordinator that missed a write or deletion of this entry could issue a challenge that
-// it must not. One that misses a new tenant or API key can only refuse.
+// it must not. One that misses a new tenant, API key or server can only refuse.
 func (s *Snapshot) isTerm(key string) bool {
 	switch kind, id, _ := strings.Cut(key, "/"); kind {
 	case Cluster.name, Regions.name, zoneLayers.name, Rechecks.name, Verifiers.name, lastRevocation.name:
 		return true
-	case Tenants.name, APIKeys.name:
+	case Tenants.name, APIKeys.name, ServerKind:
 		_, existed := s.rows(kind).Get(id)
 		return existed
 	default:

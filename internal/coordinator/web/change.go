@@ -1,7 +1,6 @@
 package web
 
 import (
-	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
@@ -16,7 +15,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/ledger/entry"
 )
 
 // A receipt is saved with the change of a request that has an api.IdempotencyHeader. Its id and
@@ -59,6 +57,9 @@ func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (a
 			kept.Answer = box.Seal(nil, nil, encoded, nil)
 		}
 		receipts.PutOnceDecided(tx, id, kept)
+		if kept.Answer != nil && answersByTopic.On(tx.Version()) {
+			answered.PutOnceDecided(tx, kept.Topic+"/"+id, struct{}{})
+		}
 		return err
 	})
 	r.logChange(earlier != nil, err)
@@ -124,16 +125,6 @@ func (r *Request) logChange(repeated bool, err error) {
 	}
 	r.log.Info(message, "method", r.Method, "url", url, "tenant", r.Tenant,
 		"key", r.KeyHash[:min(len(r.KeyHash), catalog.IDDigits)], "from", r.RemoteAddr, "repeat", repeated)
-}
-
-// ForgetAnswers deletes the answers that are kept for a tenant's requests under /v1/PART. They are encrypted, so it cannot
-// tell which of them name a subject. A repeat still changes nothing.
-func ForgetAnswers(ctx context.Context, c *catalog.Catalog, tx *catalog.Tx, tenant, part string) error {
-	return receipts.Each(ctx, c, "", entry.LastKey, func(id string, kept *receipt) {
-		if kept.Answer != nil && (kept.Topic == "" || kept.Topic == tenant+"/"+part) {
-			receipts.Put(tx, id, receipt{})
-		}
-	})
 }
 
 func (kept receipt) open(box cipher.AEAD) (jsontext.Value, error) {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"reflect"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -39,13 +41,32 @@ type change struct {
 
 // changeFor saves what edit does for a request, unless it refuses any of it.
 func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (any, error) {
+	began := time.Now()
+	answer, err := s.changeInTurn(r, "", edit)
+	if !errors.Is(err, errListOvertaken) {
+		return answer, err
+	}
+	turn, err := s.takeTurn(r.Context(), r.Tenant, time.Since(began))
+	defer s.endTurn(r.Context(), r.Tenant, turn)
+	if err != nil {
+		return nil, err
+	}
+	return s.changeInTurn(r, turn, edit)
+}
+
+// changeInTurn tries a long list only once, unless it is given a turn.
+func (s *Service) changeInTurn(r *web.Request, turn string, edit func(*change) (any, error)) (any, error) {
 	var answer any
 	var own mark
+	var long bool
 	first, err := r.Change(func(tx *catalog.Tx) (_ any, err error) {
 		if tx.Resumed() { // Its plan is saved.
 			return answer, finishStored(tx, r.Tenant)
 		}
-		c, err := s.newChange(r.Context(), tx, r.Tenant)
+		if long && turn == "" {
+			return nil, errListOvertaken
+		}
+		c, err := s.newChangeInTurn(r.Context(), tx, r.Tenant, turn)
 		if err != nil {
 			return nil, err
 		}
@@ -53,6 +74,7 @@ func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (an
 		if answer, err = edit(c); err != nil {
 			return nil, err
 		}
+		long = max(len(c.stated), len(c.Steps)) > partSize
 		return answer, c.finish()
 	})
 	if saving, found := unfinished.Get(s.Catalog.Snapshot(), r.Tenant); err != nil && found && *saving == own {
@@ -65,8 +87,12 @@ func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (an
 }
 
 func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) (*change, error) {
-	if watchers.Read(tx, tenant); unfinished.RevisionOf(tx.Snapshot(), tenant) != 0 {
-		return nil, errUnfinished
+	return s.newChangeInTurn(ctx, tx, tenant, "")
+}
+
+func (s *Service) newChangeInTurn(ctx context.Context, tx *catalog.Tx, tenant, turn string) (*change, error) {
+	if err := s.checkTurn(tx, tenant, turn); err != nil {
+		return nil, err
 	}
 	head, err := s.Ledger.Head(ctx, tenant)
 	if err != nil {
@@ -78,9 +104,16 @@ func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) 
 		nowMs = headMs
 	}
 	// Until version 2 even steady time can go back, and the edit must not come before time that has passed.
-	last := lastEdit(tx.Snapshot(), tenant)
-	at := mark{last.Number + 1, head.Seq, max(nowMs, last.AtMs, sealOf(tx.Snapshot(), tenant).SettledMs)}
-	at.AtMs = max(at.AtMs, excusesOf(tx.Snapshot(), tenant, 0).KnownMs)
+	last, counted := lastEdit(tx.Snapshot(), tenant), sealOf(tx.Snapshot(), tenant)
+	at := mark{last.Number + 1, head.Seq, max(nowMs, counted.SettledMs)}
+	for _, passedMs := range []int64{last.AtMs, excusesOf(tx.Snapshot(), tenant, 0).KnownMs} {
+		if counted.RewoundMs == 0 || passedMs <= nowMs+mostAhead.Milliseconds() {
+			at.AtMs = max(at.AtMs, passedMs)
+		}
+	}
+	if isFarAhead(at.AtMs, nowMs) { // It must not follow a rewinding.
+		seals.Read(tx, tenant)
+	}
 	return &change{
 		Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, changed: map[string]*server{}, count: servers.Count(tx.Snapshot(), scoped(tenant, "")),
 		largeFleet: s.largeFleet, stated: map[string]optionalTerms{}, recoveredSince: s.Catalog.RecoveredSince,

@@ -24,7 +24,10 @@ func (s *Service) Erased(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 	for id, each := range servers.All(tx.Snapshot(), scoped(erasure.Tenant, "")) {
 		look(id, each)
 	}
-	if err := formerServers.Each(ctx, s.Catalog, scoped(erasure.Tenant, ""), scoped(erasure.Tenant, ledger.LastKey), look); err != nil || since {
+	if err := s.index(ctx, erasure.Tenant); err != nil {
+		return "", err
+	}
+	if err := formerByName.Each(ctx, s.Catalog, erasure.Tenant, erasure.Subject, look); err != nil || since {
 		return "", err
 	}
 	if _, enrolled := servers.Get(tx.Snapshot(), scoped(erasure.Tenant, name)); !enrolled {

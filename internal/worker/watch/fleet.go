@@ -71,7 +71,7 @@ func (s *Service) Submits(terms *challenge.Challenge) (answered func(error)) {
 // excusesToCount are those for accounts, which must blame no server for a leap of the clocks before version 2.
 func excusesToCount(snapshot *catalog.Snapshot, tenant string, nowMs int64) excuse.Record {
 	record := excusesOf(snapshot, tenant, nowMs)
-	record.All = append(record.All, serving.Undone(snapshot, tenant)...)
+	record.All = append(record.All, undoneOutages(snapshot, tenant)...)
 	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
 	return record
 }

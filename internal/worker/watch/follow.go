@@ -103,6 +103,9 @@ func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, us
 	if err := s.catchUp(ctx, folding, head); err != nil {
 		return err
 	}
+	if err := s.rewindIfAhead(ctx, folding); err != nil {
+		return err
+	}
 	f.followed.Store(f.Seq)
 	f.dayEndMs.Store(folding.todayEndMs())
 	f.epoch.Store(folding.calendar.LastEpoch())

@@ -11,20 +11,22 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 )
 
 // Forget takes a subject that is being erased out of past enrolments and changes.
 // The change names the subject only if it was a server, whose name is in the log already.
 func (s *Service) Forget(ctx context.Context, tx *catalog.Tx, tenant, subject string) error {
-	if err := checkRemoved(tx, tenant, subject); err != nil {
+	if err := s.checkRemoved(tx, tenant, subject); err != nil {
 		return err
 	}
-	found, counted, last, erasedAs := false, true, sealOf(tx.Snapshot(), tenant), rand.Text()
-	err := formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), scoped(tenant, ledger.LastKey), func(id string, former *server) {
-		if former.Name == subject {
-			formerServers.Put(tx, id, former.erased(erasedAs))
-			found, counted = true, counted && former.Ended.Number <= last.Edit && cmp.Or(former.Ended.AtMs, former.UntilMs) <= last.SettledMs
-		}
+	if err := s.index(ctx, tenant); err != nil {
+		return err
+	}
+	counted, last, erasedAs := true, sealOf(tx.Snapshot(), tenant), rand.Text()
+	found, err := formerByName.Erase(tx, tenant, subject, func(former *server) server {
+		counted = counted && former.Ended.Number <= last.Edit && cmp.Or(former.Ended.AtMs, former.UntilMs) <= last.SettledMs
+		return former.erased(erasedAs)
 	})
 	if err != nil || !found {
 		return err
@@ -37,13 +39,13 @@ func (s *Service) Forget(ctx context.Context, tx *catalog.Tx, tenant, subject st
 	}
 	watchers.Put(tx, tenant, struct{}{})        // So the day is ended, which drops the server's memory, even if no other is left.
 	servers.Delete(tx, scoped(tenant, subject)) // With an erasure, this makes the ledger forget that there was such a key.
-	return errors.Join(tx.ForgetChanges(tenant, api.ChangeServer, subject), web.ForgetAnswers(ctx, s.Catalog, tx, tenant, "fleet"), s.forgetTold(ctx, tx, tenant, subject))
+	return errors.Join(tx.ForgetChanges(tenant, subject), web.ForgetAnswers(ctx, s.Catalog, tx, tenant, "fleet"), s.forgetTold(ctx, tx, tenant, subject))
 }
 
 // checkRemoved refuses to erase a subject that is still enrolled, and would only be checked again.
-func checkRemoved(tx *catalog.Tx, tenant, subject string) error {
-	if watchers.Read(tx, tenant); unfinished.RevisionOf(tx.Snapshot(), tenant) != 0 {
-		return errUnfinished
+func (s *Service) checkRemoved(tx *catalog.Tx, tenant, subject string) error {
+	if err := s.checkTurn(tx, tenant, ""); err != nil {
+		return err
 	}
 	if _, enrolled := servers.Get(tx.Snapshot(), scoped(tenant, subject)); enrolled {
 		return api.Refuse(api.CodeConflict, "that subject is a watched server: remove it with 'regioncheck fleet remove' first")
@@ -53,12 +55,15 @@ func checkRemoved(tx *catalog.Tx, tenant, subject string) error {
 
 // WatchedSince reports whether a subject that is being erased has been enrolled at any time since then. It refuses what Forget would.
 func (s *Service) WatchedSince(ctx context.Context, tx *catalog.Tx, tenant, subject string, since time.Time) (bool, error) {
-	if err := checkRemoved(tx, tenant, subject); err != nil {
+	if err := s.checkRemoved(tx, tenant, subject); err != nil {
+		return false, err
+	}
+	if err := s.index(ctx, tenant); err != nil {
 		return false, err
 	}
 	watched := false
-	err := formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), scoped(tenant, ledger.LastKey), func(_ string, former *server) {
-		watched = watched || former.Name == subject && former.UntilMs >= since.UnixMilli()
+	err := formerByName.Each(ctx, s.Catalog, tenant, entry.SubjectHash(tenant, subject), func(_ string, former *server) {
+		watched = watched || former.UntilMs >= since.UnixMilli()
 	})
 	return watched, err
 }

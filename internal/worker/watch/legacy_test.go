@@ -142,3 +142,15 @@ func TestALeapBeforeTheUpgradeIsFinishedBlamesNoHonestServerAndHidesNoStoppedOne
 		assert.Equal(t, "stops", incidents[0].Server)
 	}
 }
+
+func TestALargeProgressIsStoredOnlyInTheLegacyFormUntilTheUpgradeIsFinished(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	fromMs := r.NowMs()
+	r.enrol("a", "b")
+	r.check("a", casper)
+	r.serve(interval)
+	r.twiceBytes = len(r.kept().Legacy.Zstd) / 2
+	require.Nil(t, r.kept().Fold.Zstd)
+	assert.Equal(t, "outside", r.state("a"))
+	assert.Len(t, r.stated("", fromMs).Servers, 2)
+}

@@ -26,7 +26,7 @@ func (s *Service) migrateProgress(ctx context.Context, tenant string, nowMs int6
 		}
 		old.Today, old.SettledMs = newDay(nowMs, old.Seq), nowMs
 		whole, err := pack(&old)
-		storedProgress.Put(tx, tenant, stored{Place: place{old.Seq, nowMs}, SettledMs: nowMs, Legacy: whole})
+		storedProgress.Put(tx, tenant, stored{Legacy: whole})
 		return err
 	})
 }

@@ -13,7 +13,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
 )
@@ -109,7 +111,8 @@ func TestNothingThatIsSignedChanges(t *testing.T) {
 	}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			r, rng := newRig(t), rand.New(rand.NewPCG(seed, 1))
+			// Its clocks are set with no step on record, which cannot happen from version 2 on. Version 3 would rewind the progress.
+			r, rng := newRigOn(t, catalogtest.NewAt(version.V2)), rand.New(rand.NewPCG(seed, 1))
 			fromMs, wrongBy := r.NowMs(), time.Duration(0)
 			r.fail(time.Hour)
 			coordinators := []*Service{r.Service, r.coordinator(), r.coordinator()}

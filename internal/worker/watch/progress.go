@@ -26,6 +26,11 @@ type progress struct {
 	LatestMs  int64 `json:"latest_ms,omitzero"`
 	// Closings are the calendar's.
 	Closings []closing `json:"closings,omitempty"`
+	// RewoundMs is when it was brought back from the future, if it was. Time before CountedMs had been counted by then, and is not again.
+	RewoundMs int64 `json:"rewound_ms,omitzero"`
+	CountedMs int64 `json:"counted_ms,omitzero"`
+	// rewinding is set from then until it is stored.
+	rewinding *rewinding
 	// edited counts the servers that edits have changed since it was stored.
 	edited int
 }
@@ -120,7 +125,8 @@ func (f *fold) take(s *server, v *state.Verdict) {
 	}
 	// A proof is an incident even if no time is ever counted under it.
 	if standing := m.Standing(m.AtMs, f.excuses(s)); standing.Proven() {
-		a.add(state.Stretch{Standing: standing, FromMs: m.AtMs, ToMs: m.AtMs}, m, f.Today.After)
+		atMs := max(m.AtMs, f.CountedMs)
+		a.add(state.Stretch{Standing: standing, FromMs: atMs, ToMs: atMs}, m, f.Today.After)
 	}
 }
 
@@ -161,12 +167,18 @@ func (f *fold) removed(s *server) *state.Server {
 func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
 	version := s.version()
 	m, a := f.memory(s), f.Today.Accounts.Get(version)
-	m.Wait(f.Today.FromMs)
+	if f.Today.FromMs > f.CountedMs {
+		m.Wait(f.Today.FromMs)
+	}
 	if a == nil {
-		a = &account{FromMs: m.AtMs, Labels: s.Labels}
+		a = &account{FromMs: max(m.AtMs, f.CountedMs), Labels: s.Labels}
 		f.Today.Accounts.Set(version, a)
 	}
 	f.pass(s, m, min(toMs, s.unmarkedEndMs()), func(next state.Stretch) {
+		next.FromMs = max(next.FromMs, f.CountedMs)
+		if next.FromMs >= next.ToMs {
+			return
+		}
 		a.add(next, m, f.Today.After)
 		if next.State == api.StateConfirmed {
 			f.Today.use(s.Region, m.Confirmation.Border, m.Confirmation.AtMs)
@@ -196,7 +208,7 @@ func (f *fold) close(toMs int64) {
 	f.settleAll(f.LatestMs)
 	added := outagesIn(f.record.All, span{cmp.Or(f.Today.ToMs, f.Today.FromMs), f.LatestMs}, f.tenant)
 	f.Today.Outages = joinListed(slices.Concat(f.Today.Outages, added))
-	f.Today.ToMs = f.LatestMs
+	f.Today.ToMs = max(f.LatestMs, f.CountedMs)
 	f.Today.Last = f.Seq
 }
 

@@ -31,11 +31,8 @@ var dropsLegacy = version.Since(version.V2, "servers' states that wrong clocks c
 
 // stored has a progress as Fold, as Legacy, or as both. Releases up to 0.5.1 read and write only the second.
 type stored struct {
-	// Only 0.2.0 reads Place and SettledMs, which keep it from storing an older progress during an upgrade.
-	Place     place                  `json:"place"`
-	SettledMs int64                  `json:"settled_ms"`
-	Fold      packed[progress]       `json:"fold,omitzero"`
-	Legacy    packed[legacyProgress] `json:"progress,omitzero"`
+	Fold   packed[progress]       `json:"fold,omitzero"`
+	Legacy packed[legacyProgress] `json:"progress,omitzero"`
 	// From cluster version 2, the tables in Fold are empty, and these say where they are.
 	Memories layout `json:"memories,omitzero"`
 	Accounts layout `json:"accounts,omitzero"`
@@ -58,17 +55,13 @@ func (kept *stored) today() (*day, error) {
 	return &p.Today, nil
 }
 
-type place struct {
-	Seq       uint64 `json:"seq"`
-	DayFromMs int64  `json:"day_from_ms"`
-}
-
 // seal names a stored progress, and says how far it had come.
 type seal struct {
 	ID        string `json:"id"`
 	Seq       uint64 `json:"seq"`
 	Edit      uint64 `json:"edit"`
 	SettledMs int64  `json:"settled_ms"`
+	RewoundMs int64  `json:"rewound_ms,omitzero"`
 	// Place is 0 or 1, and begins the ids of its parts.
 	Place int `json:"place,omitzero"`
 }

@@ -21,7 +21,7 @@ import (
 
 var (
 	// servers are kept by tenant and name.
-	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: api.MaxServers + 2*api.LargeFleet}).ListedAs(listEdits).
+	servers = catalog.NewKind[server](catalog.ServerKind).WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: api.MaxServers + 2*api.LargeFleet}).ListedAs(listEdits).
 		Audited(api.ChangeServer, func(id string, s *server) catalog.Shown {
 			return catalog.Shown{Tenant: path.Dir(id), Name: s.Name, Value: s.Server}
 		})

@@ -53,8 +53,9 @@ type storing struct {
 	progress   stored
 	tables     []packedTable
 	// dayID is empty unless a day has ended.
-	dayID string
-	day   packed[day]
+	dayID     string
+	day       packed[day]
+	rewinding *rewinding
 	// idleAt, if set, is the revision as of which the tenant has nothing left to follow.
 	idleAt *uint64
 }
@@ -63,13 +64,15 @@ type storing struct {
 func (s *Service) store(ctx context.Context, folded *fold, ended *day) (err error) {
 	f := s.follower(folded.tenant)
 	defer func() {
-		if err != nil {
-			f.progress = progress{} // It is closed, and might be taken for stored.
+		// One that failed is closed, and might be taken for stored. One that was rewound needs another timeline.
+		if err != nil || f.rewinding != nil {
+			f.progress = progress{}
 		}
 	}()
 	ctx, cancel := forWholeFleet(ctx, f.Memories.Len())
 	defer cancel()
-	w := &storing{tenant: folded.tenant, stepBytes: s.stepBytes, last: f.seal, next: seal{ID: rand.Text(), Seq: f.Seq, Edit: f.Edit.Number, SettledMs: f.SettledMs}}
+	w := &storing{tenant: folded.tenant, stepBytes: s.stepBytes, last: f.seal, rewinding: f.rewinding}
+	w.next = seal{ID: rand.Text(), Seq: f.Seq, Edit: f.Edit.Number, SettledMs: f.SettledMs, RewoundMs: f.RewoundMs}
 	if len(f.enrolments)+len(f.ended)+len(f.edits)+f.Today.Accounts.Len() == 0 { // Nobody follows the tenant after this.
 		w.idleAt = new(f.revision)
 		if err := s.dropErased(ctx, w.tenant, &f.progress); err != nil {
@@ -117,9 +120,9 @@ func (s *Service) awaitClaim(ctx context.Context, w *storing) (revision uint64, 
 }
 
 func (s *Service) packProgress(w *storing, f *fold) (err error) {
-	w.progress = stored{Place: place{f.Seq, f.Today.FromMs}, SettledMs: f.SettledMs}
 	if !dropsLegacy.On(f.snapshot.Version()) {
-		if w.progress.Legacy, err = pack(f.legacy()); err != nil {
+		w.progress.Legacy, err = pack(f.legacy())
+		if err != nil || len(w.progress.Legacy.Zstd) > s.twiceBytes {
 			return err
 		}
 	}
@@ -182,6 +185,9 @@ func (w *storing) write(tx *catalog.Tx, abandoned uint64) error {
 	}
 	storedProgress.Put(tx, w.tenant, w.progress)
 	seals.Put(tx, w.tenant, w.next)
+	if w.rewinding != nil {
+		return w.rewinding.write(tx, w.tenant)
+	}
 	return nil
 }
 

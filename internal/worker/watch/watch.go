@@ -70,6 +70,8 @@ type Service struct {
 	serverDays int
 	// partRecords is how many a stored part has, and stepBytes about the most of them that one entry of the log has.
 	partRecords, stepBytes int
+	// twiceBytes is the largest progress that is stored in both forms before cluster version 2. With a day, they must fit one change.
+	twiceBytes int
 	// claimLasts is for how long another coordinator's store may stand still.
 	claimLasts time.Duration
 	// feedPages is how many a tenant's feed keeps.
@@ -85,7 +87,7 @@ func New(config Config) *Service {
 	})
 	return &Service{
 		Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
-		partRecords: 1000, stepBytes: 512 << 10, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet,
+		partRecords: 1000, stepBytes: 512 << 10, twiceBytes: 6 << 20, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet,
 	}
 }
 
@@ -123,6 +125,9 @@ func (s *Service) Run(ctx context.Context, ready func() bool) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.every(ctx, time.Second, ready, "finish a list", (&finisher{Service: s}).tick) })
 	jobs.Go(func() { s.every(ctx, followEvery, ready, "follow verdicts", s.followAll) })
+	jobs.Go(func() {
+		s.every(ctx, followEvery, ready, "index servers' history", (&indexer{s, map[string]uint64{}}).tick)
+	})
 	jobs.Go(func() { s.Catalog.KeepRedoing(ctx, s.Log, s.Redo) })
 	jobs.Go(func() { tokenExpiry.Keep(ctx, s.Catalog) })
 	jobs.Wait()

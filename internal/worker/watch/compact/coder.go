@@ -20,6 +20,8 @@ type Value[T any] interface {
 
 // A Coder writes or reads one record.
 type Coder struct {
+	// onTime, if set, is given each time before it is written.
+	onTime  func(*int64)
 	reading bool
 	out     []byte
 	in      codec.Reader
@@ -63,6 +65,9 @@ func Int[N int | int64 | uint64](c *Coder, n *N) {
 
 // Time codes milliseconds, in few bytes if they are zero or near the record's last time.
 func (c *Coder) Time(ms *int64) {
+	if c.onTime != nil {
+		c.onTime(ms)
+	}
 	if !c.Has(*ms != 0) {
 		return
 	}
@@ -145,4 +150,9 @@ func Pointer[T any](c *Coder, p **T) bool {
 		*p = new(T)
 	}
 	return *p != nil
+}
+
+// EachTime visits every time in a value, and may change it.
+func EachTime(value interface{ Code(*Coder) }, visit func(ms *int64)) {
+	value.Code(&Coder{onTime: visit})
 }

@@ -1,0 +1,78 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+)
+
+func (r *rig) setClocksBeforeVersion2(by time.Duration) {
+	r.fail(by)
+	r.epoch++
+	r.serve(10 * time.Second)
+}
+
+func TestClocksThatLeaptBeforeTheUpgradeBlindNoFleet(t *testing.T) {
+	for _, ahead := range []time.Duration{3 * time.Hour, 72 * time.Hour} {
+		r := newRigOn(t, catalogtest.NewAt(version.V1))
+		fromMs := r.NowMs()
+		all, running := map[string]attempt{"a": honest, "stops": honest, "moves": honest}, map[string]attempt{"a": honest}
+		r.enrol("a", "stops", "moves")
+		for _, step := range []time.Duration{ahead, -ahead} {
+			r.rounds(1, all, 0)
+			require.Equal(t, "confirmed", r.state("a"))
+			r.setClocksBeforeVersion2(step)
+		}
+		r.change("a", api.ServerChange{Labels: []string{"acme"}})
+		r.check("moves", casper)
+		r.storeAsLegacy()
+
+		r.store.Finish()
+		require.Equal(t, "unprovable service_outage", r.state("stops"))
+		r.rounds(2, running, 0)
+		r.change("a", api.ServerChange{Labels: []string{"acme", "more"}})
+		r.rounds(2, running, 0)
+		require.Equal(t, []string{"confirmed", "silent stopped", "outside"}, []string{r.state("a"), r.state("stops"), r.state("moves")})
+
+		statement := r.stated("", fromMs)
+		var totalMs int64
+		for _, ms := range statement.StateMs {
+			totalMs += ms
+		}
+		require.Equal(t, 3*(r.NowMs()-fromMs), totalMs)
+		require.Empty(t, statement.Gaps)
+		require.Equal(t, api.StateOutside, statement.Incidents[0].State)
+		require.Empty(t, r.stated("acme", fromMs).Incidents)
+
+		r.skip(25 * time.Hour)
+		past, err := r.statement(t.Context(), cobalt, "acme", fromMs, fromMs+dayMs)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, past.StateMs[api.StateConfirmed], 3*interval.Milliseconds())
+	}
+}
+
+func TestTimeThatWasServedUnderWrongDatesIsNotCountedAgain(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	fromMs, running := r.NowMs(), map[string]attempt{"a": honest}
+	r.enrol("a", "stops")
+	r.rounds(30, map[string]attempt{"a": honest, "stops": honest}, 0)
+	signed := r.stated("", fromMs)
+	r.setClocksBeforeVersion2(-20 * time.Minute)
+	r.store.Finish()
+	r.state("a")
+	r.change("a", api.ServerChange{Labels: []string{"acme"}})
+	r.rounds(4, running, 0)
+	require.Equal(t, []string{"confirmed", "silent stopped"}, []string{r.state("a"), r.state("stops")})
+
+	r.rounds(20, running, 0)
+	later := r.stated("", fromMs)
+	sinceMs := later.To.Sub(signed.To).Milliseconds()
+	require.Equal(t, signed.StateMs[api.StateConfirmed]+sinceMs, later.StateMs[api.StateConfirmed])
+	require.Equal(t, sinceMs, later.FlaggedMs)
+	require.Empty(t, later.Gaps)
+}
