@@ -1,13 +1,15 @@
 # The upgrade from 0.5.1 blinds a fleet whose clocks were once ahead
 
-**Open.**
-
 **Found by** an independent tester (a model) of the upgrade from 0.5.1.
 
 **How it shows.** Clocks are put back before `upgrade finish`. Until the wrong date comes, every server is `unprovable`, none is flagged, and `status` passes.
 
 **Cause.** The servers' progress keeps the latest date that it has seen, and waits for it. Steady time begins at the date of the finish.
 
-**Not yet tried.** At the finish, record a step that puts steady time past every date in the log.
+**Fix.** At cluster version 3, a progress that is over a minute ahead is brought back to the present, once (`watch/rewind.go`). That also mends a cluster which finished its upgrade to 0.6.0.
+Days that the clocks leapt over are counted again. Time that the service really ran through under wrong dates keeps its accounts, and is not counted twice.
+A step in the ledger's steady time was the first idea. It would have kept an outage that never happened in every such day's statement.
 
-**Test.** `TestKnownClocksThatWereAheadBeforeTheUpgradeBlindNoFleet`, expected to fail.
+**Cost.** Until `upgrade finish`, such a fleet is still `unprovable`. A statement of a leapt day that was signed while the clocks were wrong differs from a later one. Checks from the time in which the fold waited are in no count.
+
+**Test.** `TestClocksThatLeaptBeforeTheUpgradeBlindNoFleet` and `TestTimeThatWasServedUnderWrongDatesIsNotCountedAgain`.

@@ -6,6 +6,8 @@
 
 **Cause.** Every change to a tenant's servers depends on one entry. `UpdateFor` starts again at each conflict, and gives the loser no turn.
 
-**Open.** No fix has been tried.
+**Fix.** A long list that is overtaken takes the tenant's turn, in the catalog, and tries again. Every coordinator refuses other changes of those servers until it is done. A lock in the process would not have stopped edits at another coordinator.
 
-**Test.** `TestKnownSmallEditsStarveALongChange`, which is expected to fail.
+**Cost.** Small edits and erasures get retry-later for that time, as they do while a list is being saved. If the coordinator dies, its turn runs out within two minutes.
+
+**Test.** `TestSmallEditsOvertakeALongListOnlyOnce` and `TestTheTurnOfACoordinatorThatDiedRunsOut`.

@@ -1,13 +1,14 @@
 # A gap across the start of a period is dropped
 
-**Open.**
-
 **Found by** the tester of watched servers, a model, on real processes at 217042ec.
 
 **How it shows.** A customer's only server lacks its label across midnight. The next day's statement has no gap, and says that it was confirmed 100% of the time.
 
 **Cause.** A statement starts counting at the period's first row with the label.
 
-**What is left to try.** No fix has been tried. Keep when each label was first used, and count from the period's start if that was earlier.
+**Fix.** If no server has the label at the period's start, the statement looks for the label in earlier days, and counts from the start if it finds it. Edits in a server's first gap are listed too.
+The servers' versions cannot answer this, because an erasure removes their labels. A new entry for each label would have missed all that is stored already.
 
-**Test.** `TestKnownAGapAcrossTheStartOfAPeriodIsDropped` in `internal/worker/watch` is expected to fail.
+**Cost.** Such a statement reads one index for each earlier day. A search that runs out of time goes on from there. A past period's statement can differ from the one that an earlier release signed.
+
+**Test.** `TestAGapAcrossTheStartOfAPeriodCounts`.

@@ -1,13 +1,14 @@
 # Servers at the end of a long list are signed as stopped
 
-**Open.**
-
 **Found by** the tester of watched servers, a model, on real processes at 217042ec.
 
 **How it shows.** A list that takes over six intervals to save edits a server in its last rows. The server is CONFIRMED throughout, and its statement says that it stopped being checked.
 
 **Cause.** The edit is dated before its first part, but agents get the old terms until their own part is saved.
 
-**What is left to try.** No fix has been tried. Date the edit by its last part, or excuse the time of saving.
+**Fix.** The last part records when it was sent. Until then, the waits of each listed server that needs its new terms stand still, and it misses no slot. A server that was silent stays so.
+Two other cures were dropped on paper. Dating the edit by its last part leaves the first rows' verdicts with no enrolment. An outage for each server ends too early, since the agent's time to learn of the edit would already be used up.
 
-**Test.** `TestKnownAServerAtTheEndOfALongListIsSignedAsStopped` in `internal/worker/watch` is expected to fail.
+**Cost.** A listed server that stops meanwhile is flagged later, by at most the time of saving. It is not counted as confirmed in that time.
+
+**Test.** `TestTheTimeThatAListTakesToSaveIsHeldAgainstNoServer`, `TestNoSlotIsMissedWhileItsTermsAreBeingSaved` and `TestALongListEndsNoSilence`.
