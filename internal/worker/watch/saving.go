@@ -56,6 +56,22 @@ func (s *Service) unsavedIn(ctx context.Context, snapshot *catalog.Snapshot, ten
 	return rest, nil
 }
 
+// layOver visits the versions that will be current once the list is saved, and those of the snapshot that it will have ended.
+func (rest *unsaved) layOver(snapshot *catalog.Snapshot, tenant string, current, former func(*server)) {
+	for _, each := range servers.All(snapshot, scoped(tenant, "")) {
+		if next, ends := rest.next[each.Name]; ends {
+			former(rest.ended(each, next))
+		} else {
+			current(each)
+		}
+	}
+	for _, next := range rest.next {
+		if next != nil {
+			current(next)
+		}
+	}
+}
+
 // savingsSince returns those that ended since a time, by their edits' numbers. One that the snapshot has not seen end never does.
 func (s *Service) savingsSince(ctx context.Context, snapshot *catalog.Snapshot, tenant string, sinceMs int64) (map[uint64]saving, error) {
 	found := map[uint64]saving{}

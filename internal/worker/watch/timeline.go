@@ -109,18 +109,7 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 			t.recall(former, p)
 		}
 	}
-	for _, each := range servers.All(snapshot, scoped(tenant, "")) {
-		if next, ends := rest.next[each.Name]; ends {
-			takeFormer(rest.ended(each, next))
-		} else {
-			takeCurrent(each)
-		}
-	}
-	for _, next := range rest.next {
-		if next != nil {
-			takeCurrent(next)
-		}
-	}
+	rest.layOver(snapshot, tenant, takeCurrent, takeFormer)
 	err = s.eachFormer(ctx, tenant, t.formerSinceMs(p), func(_ string, former *server) {
 		if _, taken := rest.next[former.Name]; !taken || former.Ended != rest.Mark { // Parts are saved during this read too.
 			takeFormer(former)
