@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -166,6 +167,9 @@ func sameAnswers(t *testing.T, c *cluster) {
 	oneHistory(c)
 }
 
+// progressCopies are two fields that repeat what a fleet's packed progress has. Only release 0.2.0 read them.
+var progressCopies = regexp.MustCompile(`^\{"place":\{[^}]*\},"settled_ms":\d+,`)
+
 // sameCatalog shows that decoding an entry of any kind loses none of its fields.
 func sameCatalog(t *testing.T, c *cluster) {
 	t.Helper()
@@ -190,7 +194,11 @@ func sameCatalog(t *testing.T, c *cluster) {
 			assert.EqualValues(t, entry.Value[1:], *raw)
 			continue
 		}
-		sameAnswer(t, string(entry.Value[1:]), encode(t, value))
+		stored := string(entry.Value[1:])
+		if kind == "fleetprogress" {
+			stored = progressCopies.ReplaceAllString(stored, "{")
+		}
+		sameAnswer(t, stored, encode(t, value))
 	}
 	assert.NotEqual(t, kinds["fleetcheckpoint"], kinds["fleetprogress"], "a coordinator migrates the one to the other")
 	assert.Subset(t, slices.Collect(maps.Keys(kinds)), strings.Fields(`apikey cluster dispute fleet fleetoutage
