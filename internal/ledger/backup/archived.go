@@ -21,7 +21,7 @@ func leftToArchive(snap *store.Snapshot, held pack.Folder, removals *pack.Remova
 	return slices.DeleteFunc(slices.Clone(snap.Packs[:snap.Archived]), func(info pack.Info) bool { return removals.Expired(info.Spans...) || held.Has(&info) })
 }
 
-// findArchived looks in the archive for a sample of what the backup leaves to it. Replicas that have had different
+// findArchived looks in the archive for what the backup leaves to it. Replicas that have had different
 // windows cut different packs, and those of a replica that was emptied since may have been deleted as strays.
 func (t *taker) findArchived(ctx context.Context) error {
 	missing, err := t.missingPacks(ctx)
@@ -52,7 +52,20 @@ func (t *taker) missingPacks(ctx context.Context) ([]pack.Info, error) {
 	} else if t.archive == nil {
 		return nil, errNoArchive
 	}
-	return absentFrom(ctx, t.archive, sample(needed))
+	return missingFrom(ctx, t.archive, needed)
+}
+
+// missingFrom returns some of the packs that an archive lacks, if it lacks any. A listing takes one request for a thousand.
+func missingFrom(ctx context.Context, archive pack.Archive, needed []pack.Info) ([]pack.Info, error) {
+	some := sample(needed)
+	if missing, err := absentFrom(ctx, archive, some); len(missing) > 0 || err != nil || len(some) == len(needed) {
+		return missing, err
+	}
+	listed, err := pack.ListArchive(ctx, archive)
+	if err != nil {
+		return nil, err
+	}
+	return absentFrom(ctx, archive, pack.Unnamed(needed, listed))
 }
 
 // absentFrom returns those of the packs that an archive lacks.
