@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
@@ -69,4 +72,32 @@ func TestAnErasureFromBeforeARestartIsPurgedWithNoCommand(t *testing.T) {
 		s.restartWith(s.archive)
 		awaitPurge(t, s.Cluster)
 	})
+}
+
+func TestThePauseAfterARestartIsShortThoughTheBackupWasLate(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Minute
+		s.restartWith(slowToList{filtered{s.archive, func(name string, size int64) (int64, error) {
+			if strings.HasPrefix(name, "backup-") {
+				return 0, errors.New("the backup is refused")
+			}
+			return size, nil
+		}}})
+		time.Sleep(time.Minute)
+
+		s.restartWith(s.archive)
+		last := s.save("ann")
+		time.Sleep(time.Minute)
+		require.Equal(t, last.Seq, s.backedUp())
+	})
+}
+
+// slowToList never ends a listing of an object's versions.
+type slowToList struct{ pack.Archive }
+
+func (slowToList) Earlier(ctx context.Context, _ string) ([]pack.Version, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
 }

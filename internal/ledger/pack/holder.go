@@ -42,6 +42,9 @@ type Holder struct {
 	Seldom bool `json:"seldom,omitzero"`
 	// Ships says that the ledger's backup was up to date, so that it too shows whether the ledger runs.
 	Ships bool `json:"ships,omitzero"`
+	// Late, for Write, says that the ledger keeps a backup which is behind. Such a holder is never Seldom, since a ledger that
+	// restarted would then leave its backup alone for many minutes.
+	Late bool `json:"-"`
 	// SharedRev is set once all replicas have started afresh under this claim. It is the catalog's revision at that start: an
 	// original, if this is its clone, has the removals up to there and no later ones.
 	SharedRev uint64 `json:"shared_rev,string,omitzero"`
@@ -89,7 +92,8 @@ func (h Holder) Write(ctx context.Context, a Archive) error {
 	listing, cancel := context.WithTimeout(ctx, listHoldersFor)
 	defer cancel()
 	earlier, _ := a.Earlier(listing, holderName) // as many as it has found by then, which may be none of very many
-	h.Version, h.Seldom = holderVersion, len(earlier) > keptHolders || listing.Err() != nil
+	h.Version = holderVersion
+	h.Seldom = !h.Late && (len(earlier) > keptHolders || listing.Err() != nil)
 	content, err := json.Marshal(h)
 	if err == nil {
 		err = a.Put(ctx, holderName, bytes.NewReader(content), int64(len(content)))

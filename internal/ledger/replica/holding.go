@@ -69,6 +69,7 @@ func (e *engine) hold(ctx context.Context, quiet time.Duration) error {
 	}
 	e.purger.CheckBackup = e.asShipper(e.currentStatus().Term).CheckLog
 	e.purger.Ships = e.ships() && e.backupAge() < unknownAge
+	e.purger.Late = e.ships() && !e.purger.Ships
 	err = e.purger.Hold(ctx, quiet)
 	seen, seenAt := e.purger.Seen()
 	switch {

@@ -126,6 +126,7 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 	}
 	holder := pack.Holder{Founding: founding, Turn: max(claim.Turn, 1), Epoch: epoch, Term: mark.Term, Index: mark.Index, TimeMs: mark.TimeMs}
 	holder.Ships = p.Ships
+	holder.Late = p.Late
 	holder.SharedRev = held.SharedRev
 	if afresh && held.SharedRev == 0 {
 		if holder.SharedRev, err = p.store.revisionAtRestart(held.Epoch); err != nil {

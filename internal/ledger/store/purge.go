@@ -24,8 +24,8 @@ import (
 type Purger struct {
 	// CheckBackup, if set, fails if the archive's backup has entries that this ledger lacks. It is for Hold's goroutine.
 	CheckBackup func(context.Context, pack.Claim) error
-	// Ships, for the same goroutine, says that this ledger's backup is up to date.
-	Ships bool
+	// Ships, for the same goroutine, says that this ledger's backup is up to date, and Late that it keeps one which is not.
+	Ships, Late bool
 
 	store *Store
 	// changing is held by all who change the snapshot or the folder of packs.
