@@ -147,6 +147,10 @@ func (c *cluster) restoreWithout(names ...string) {
 func (c *cluster) recoverWith(flags ...string) {
 	made := filepath.Join(c.t.TempDir(), "new")
 	c.must(append([]string{"recover", c.tape(), made, "--data", c.data("l1"), "--recovery-key", c.newRecoveryKey(), "--erasures", c.listOf("l1"), "--accept-loss"}, flags...)...)
+	c.takeCredentials(made)
+}
+
+func (c *cluster) takeCredentials(made string) {
 	nodes, err := os.ReadDir(filepath.Join(made, "nodes"))
 	require.NoError(c.t, err)
 	for _, n := range nodes {

@@ -13,6 +13,9 @@ On a cluster, with a forged certificate in a verifier's entry, both machines ren
 
 **What is left.** The entry cannot say which machine is the operator's. If the thief's can still reach a coordinator and is the quicker, it keeps the name and the real node is locked out. The runbook looks for that.
 
+No rule in the cluster can do better. The thief has the authority's key and writes the catalog, so it can leave any entry that an honest `nodes replace` or renewal would. After an honest one the old machine must be locked out, and every node reads the same bytes in both cases.
+Revoking both lines of a forked entry would not help, since the thief would then replace the entry. Only the operator knows which machine is theirs, or a key that no coordinator holds, which every join would then need.
+
 **Cost.** 74 bytes for each certificate on record.
 
 **Tests.** `TestOnlyOneMachineFollowsARotationOfTheAuthorityInANodesName` and `TestALateCheckInWithAnOldCertificateEndsNoNewerOne`.

@@ -183,6 +183,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 	if err != nil {
 		return nil, err
 	}
+	backedUp := keys.Clone()
 	settings, _ := catalog.Cluster.Get(before, catalog.SettingsID)
 	if r.Plan != nil && r.Plan.Speed != 0 && r.Plan.Speed != settings.Speed {
 		return nil, fmt.Errorf("the backup's speed is %v km/ms, and a plan cannot change it", settings.Speed)
@@ -208,7 +209,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 			return nil, fmt.Errorf("%w. Then empty %s, and recover again", err, r.Data)
 		}
 	}
-	encrypted, err := keys.Encrypt()
+	encrypted, err := enrol.EncryptChanged(backedUp, keys, before.Version())
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
@@ -97,14 +98,19 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 			keys.List[i].Since = tx.Now()
 		}
 	}
-	if renewedBackupKeys.On(tx.Version()) {
-		keys.RenewBackupSecret(before)
-	}
-	changed, err := keys.Encrypt()
+	changed, err := EncryptChanged(before, keys, tx.Version())
 	if err != nil {
 		return err
 	}
 	return putKeys(tx, before, keys, changed)
+}
+
+// EncryptChanged ends every change to the keyring, in a running cluster or in a recovery.
+func EncryptChanged(before, after *keyring.Keys, active version.Cluster) (*keyring.Encrypted, error) {
+	if renewedBackupKeys.On(active) {
+		after.RenewBackupSecret(before)
+	}
+	return after.Encrypt()
 }
 
 // dropStrangers drops the readers that are no coordinator. No list would show one that a thief had written into the keyring.

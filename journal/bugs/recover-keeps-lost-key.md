@@ -1,0 +1,11 @@
+# A recovery key that `recover` had replaced read later backups
+
+**Found by** an independent tester (a model) of the operator's tools, on a cluster.
+
+**How it showed.** `recover --keep-authority --credentials` made a new recovery key. The missing one still opened verdicts from after that.
+
+**Cause.** The backup's secret was [renewed](replaced-recovery-key.md) only where a running cluster changes its keyring.
+
+**Fix.** Both now end in one function. As there, it needs cluster version 3.
+
+**Test.** `TestARecoveryThatReplacesTheRecoveryKeyRenewsTheBackupKey`.
