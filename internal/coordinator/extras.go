@@ -67,6 +67,9 @@ func (c *Coordinator) originOf(a *admitted, dated bool) (*api.Origin, error) {
 	if previous.Tenant != a.tenant || previous.Subject != a.Subject {
 		return nil, api.Refuse(api.CodeBadPrevious, "previous is a verdict of another tenant or subject")
 	}
+	if c.Catalog.Snapshot().RecentlyErased(a.tenant, a.Subject, previous.Seq) {
+		return nil, nil //nolint:nilnil // its place must not return to the log
+	}
 	from := decision.OriginOf(previous, a.now.Ms/1000)
 	if from != nil && from.TimedIn != "" && !dated { // The older form has room for only one verdict's places.
 		from.TimedIn = ""

@@ -103,6 +103,9 @@ func (s *Service) erase(r *web.Request) (any, error) {
 		}
 		erasure.ID, erasure.AtMs, erasure.By = rand.Text(), s.Ledger.NowMs(), r.KeyHash[:catalog.IDDigits]
 		put(tx, &erasure)
+		if erasure.Verdicts > 0 || !erasure.Counted {
+			catalog.NoteErasure(tx, &erasure)
+		}
 		// A server's enrolments stay for as long as any of its verdicts may.
 		stay := false
 		if policy.LeastAgeDays > 0 { // It may have been silent, and in a long log no count ever ends.

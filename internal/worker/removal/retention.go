@@ -24,6 +24,7 @@ func (s *Service) Run(ctx context.Context) {
 	var redoing sync.WaitGroup
 	defer redoing.Wait()
 	redoing.Go(func() { s.Catalog.KeepRedoing(ctx, s.Log, s.Redo) })
+	redoing.Go(func() { catalog.ErasureExpiry.Keep(ctx, s.Catalog) })
 	done := map[string]time.Time{}
 	for sleep.For(ctx, lookEvery/2+rand.N(lookEvery)) == nil {
 		s.expireAll(ctx, done)
