@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,21 +11,49 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/sockets"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
 )
 
 // probe makes an agent's first call to this coordinator's listener, and then to the public URL if it has one.
 //
-// With --public-url, a dead load balancer is an outage in statements, and not the fault of the watched servers. It has no default,
-// since only the operator knows the URL: one learned from agents could be a host's own proxy. Set it on every coordinator
-// that agents reach through a balancer or a DNS name. See journal/bugs/dead-balancer-blames-servers.md.
+// --public-url is for an address that the coordinators cannot learn as an entrance, because their hosts do not have its name.
+// See journal/bugs/dead-balancer-blames-servers.md.
 func (n *node) probe(ctx context.Context) error {
 	if err := n.probeListener(ctx); err != nil || n.PublicURL == "" {
 		return err
 	}
-	return n.probePublicURL(ctx)
+	return probeURL(ctx, n.PublicURL)
+}
+
+// entrances are the addresses under the names that the operator has given to a coordinator. A host controls none of them.
+type entrances struct {
+	catalog     *catalog.Catalog
+	coordinator string
+}
+
+func (e entrances) Has(address string) bool {
+	own, found := enrol.Nodes.Get(e.catalog.Snapshot(), e.coordinator)
+	return found && isEntrance(own.Spec, address)
+}
+
+func (entrances) Probe(ctx context.Context, address string) error {
+	return probeURL(ctx, "https://"+address)
+}
+
+func isEntrance(own api.NodeSpec, address string) bool {
+	called, err := url.Parse("https://" + address)
+	if err != nil || called.Host != address || strings.EqualFold(net.JoinHostPort(called.Hostname(), cmp.Or(called.Port(), "443")), own.Address) {
+		return false
+	}
+	named := func(name string) bool { return strings.EqualFold(name, called.Hostname()) }
+	ownHost, _, _ := net.SplitHostPort(own.Address) // It was checked at enrolment.
+	return named(ownHost) || slices.ContainsFunc(own.Hosts, named)
 }
 
 func (n *node) probeListener(ctx context.Context) error {
@@ -37,10 +66,10 @@ func (n *node) probeListener(ctx context.Context) error {
 	return err
 }
 
-// probePublicURL takes a refusal for load as an answer. It shows that the way there works, and a host could bring it about:
+// probeURL takes a refusal for load as an answer. It shows that the way there works, and a host could bring it about:
 // behind a load balancer, all callers without a key share one allowance.
-func (n *node) probePublicURL(ctx context.Context) error {
-	refused, err := askTime(ctx, strings.TrimSuffix(n.PublicURL, "/"), func(host string, shown []*x509.Certificate) error {
+func probeURL(ctx context.Context, public string) error {
+	refused, err := askTime(ctx, strings.TrimSuffix(public, "/"), func(host string, shown []*x509.Certificate) error {
 		return errors.Join(shown[0].VerifyHostname(host), checkChain(shown))
 	})
 	if refused {

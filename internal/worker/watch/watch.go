@@ -53,6 +53,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Probe calls the coordinator's public address as an agent would. Only RunBesideChecks needs it.
 	Probe func(context.Context) error
+	// Entrances, if set, are called too once agents use them.
+	Entrances serving.Entrances
 }
 
 // Service is one coordinator's part in watching all tenants' servers. It is safe for concurrent use.
@@ -84,6 +86,7 @@ type Service struct {
 func New(config Config) *Service {
 	agents := serving.New(serving.Config{
 		Ledger: config.Ledger, Catalog: config.Catalog, Checks: config.Checks, Fleet: new(enrolled), Keys: config.Keys, Probe: config.Probe, Log: config.Log,
+		Entrances: config.Entrances,
 	})
 	return &Service{
 		Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
@@ -117,7 +120,13 @@ func (s *Service) MountAgents(router *web.Router) {
 
 // RunBesideChecks records the service's outages until ctx ends.
 func (s *Service) RunBesideChecks(ctx context.Context) {
-	s.every(ctx, serving.TickEvery, func() bool { return true }, "record uptime", s.serving.NewRecorder().Tick)
+	always := func() bool { return true }
+	var jobs sync.WaitGroup
+	jobs.Go(func() { s.every(ctx, serving.TickEvery, always, "record uptime", s.serving.NewRecorder().Tick) })
+	jobs.Go(func() {
+		s.every(ctx, serving.TickEvery, always, "record the state of the agents' address", s.serving.NewEntranceProber().Tick)
+	})
+	jobs.Wait()
 }
 
 // Run follows the verdicts of tenants with servers whenever the coordinator is ready, until ctx ends.

@@ -36,15 +36,17 @@ type rig struct {
 	db, web  *Server
 	one, two *node
 
-	epoch  uint64
-	dateMs int64
-	saved  map[wire.ChallengeID]bool
+	doors      doors
+	epoch, seq uint64
+	dateMs     int64
+	saved      map[wire.ChallengeID]bool
 }
 
 // A node is a coordinator whose answers the test decides.
 type node struct {
 	*Recorder
-	rig *rig
+	prober *EntranceProber
+	rig    *rig
 
 	refusal, unready, unanswered error
 	uncovered                    bool
@@ -64,7 +66,7 @@ func newRig(t *testing.T, seconds int) *rig {
 
 func newRigAt(t *testing.T, v version.Cluster, seconds int) *rig {
 	t.Helper()
-	r := &rig{t: t, store: catalogtest.NewAt(v), epoch: 1, dateMs: 1_800_000_000_000, saved: map[wire.ChallengeID]bool{}}
+	r := &rig{t: t, store: catalogtest.NewAt(v), doors: doors{}, epoch: 1, dateMs: 1_800_000_000_000, saved: map[wire.ChallengeID]bool{}}
 	r.store.Clock = func() int64 { return r.dateMs }
 	var err error
 	r.keys, err = keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
@@ -85,8 +87,9 @@ func (r *rig) newNode() *node {
 	n := &node{rig: r}
 	n.Recorder = New(Config{
 		Ledger: r, Catalog: catalog.New(r.store), Checks: n, Fleet: r, Keys: r.ring, Log: slog.New(slog.DiscardHandler),
-		Probe: n.probe,
+		Probe: n.probe, Entrances: r.doors,
 	}).NewRecorder()
+	n.prober = n.NewEntranceProber()
 	return n
 }
 
@@ -100,7 +103,7 @@ func (n *node) probe(context.Context) error {
 func (r *rig) Now() ledger.Instant { return ledger.Instant{Epoch: r.epoch, Ms: r.dateMs} }
 
 func (r *rig) Head(context.Context, string) (ledger.Head, error) {
-	return ledger.Head{TimeMs: r.dateMs}, nil
+	return ledger.Head{Seq: r.seq, TimeMs: r.dateMs}, nil
 }
 
 func (r *rig) Find(_ context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
@@ -178,6 +181,7 @@ func (r *rig) pass(d time.Duration) {
 		for _, n := range []*node{r.one, r.two, r.one} {
 			require.NoError(r.t, n.Catalog.Load(r.t.Context()))
 			require.NoError(r.t, n.Tick(r.t.Context()))
+			require.NoError(r.t, n.prober.Tick(r.t.Context()))
 		}
 	}
 }

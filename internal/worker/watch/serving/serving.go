@@ -6,6 +6,7 @@
 //   - Uptime is recorded, and outages are what is left (uptime.go). It takes a ready coordinator, an answer at that one's
 //     public address, verifiers that cover the region and answer over UDP, and a write to the ledger.
 //   - What an agent asks for and submits is a debt, and a failure unless it is seen to be paid (debts.go).
+//   - A load balancer that agents use is called too (entrance.go).
 //
 // One rule holds for all that is recorded: an excuse names what failed, which is a server's slot, a verifier or an area, and has
 // its start and its end from when it is noted. Only a lack of uptime stays open, and the next entry of any coordinator ends that.
@@ -103,14 +104,17 @@ type Config struct {
 	Keys    *keyring.Ring
 	// Probe calls the coordinator's public address as an agent would.
 	Probe func(context.Context) error
-	Log   *slog.Logger
+	// Entrances may be nil.
+	Entrances Entrances
+	Log       *slog.Logger
 }
 
 // Service is one coordinator's. It is safe for concurrent use.
 type Service struct {
 	Config
-	debts *debts
-	tried sync.Map // area to the last border that the verifiers were found to cover
+	debts   *debts
+	entered sync.Map // tenant to the entrance that an agent of its has just used
+	tried   sync.Map // area to the last border that the verifiers were found to cover
 }
 
 // New returns a service. Its Recorder must be ticking for its failures to be saved.
