@@ -144,3 +144,25 @@ func TestAServerWithDataHasAnIntervalBeyondItsNextChallenge(t *testing.T) {
 	serve(1)
 	assert.Equal(t, "silent stopped", r.state("db"))
 }
+
+func TestARenewalDuringACheckCostsNoSlotUnlessItIsAHabit(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.slots(3, 0)
+	for want := range 3 {
+		r.serve(interval / 2)
+		r.setData("db", commitment(2).String())
+		r.check("db", r.slot(0))
+		r.setData("db", commitment(1).String())
+		r.slots(2, 0)
+		missed := 0
+		for _, row := range r.stated("", fromMs).Servers {
+			if row.Sampling != nil {
+				missed += row.Sampling.Missed
+			}
+		}
+		assert.Equal(t, want, missed)
+	}
+}

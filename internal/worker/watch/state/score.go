@@ -16,6 +16,8 @@ const (
 	FlagPoints = 54
 	// MostFormer is how many former commitments' scores a server keeps.
 	MostFormer = 8
+	// waivedEvery is how many slots lie between two that are waived for a renewal.
+	waivedEvery = 500
 )
 
 // Witnesses are the two best anchors of a confirmation. Either may be empty.
@@ -150,6 +152,23 @@ func (s *Server) scoreSlot(v *Verdict, x *Excuses) (counts SlotCounts) {
 		score.add(points)
 	}
 	return counts.Plus(SlotCounts{Counted: 1})
+}
+
+// waiveRenewed takes in a verdict whose commitment was renewed during its check. Its slot was answered, so it is not missed.
+// That is seldom allowed, or a host would keep a proof of other data at hand for each unlucky slot.
+func (s *Server) waiveRenewed(v *Verdict, x *Excuses) (counts SlotCounts) {
+	if v.Slot == nil || s.RemovedMs != 0 || v.Asked.Enrolment != s.Terms.Enrolment {
+		return counts
+	}
+	score, slots := &s.Score, s.Terms.slots()
+	if v.Slot.MomentMs < score.DoneMs || score.HeldUntilMs != 0 && v.Slot.MomentMs < score.HeldUntilMs+waivedEvery*slots.LengthMs {
+		return counts
+	}
+	slot := slots.At(v.Slot.MomentMs)
+	counts = s.missBefore(slot, x)
+	score.DoneMs = slots.Start(slot + 1)
+	score.HeldUntilMs = score.DoneMs
+	return counts
 }
 
 // addTroubled takes in an excused slot. It earns no credit, and takes off only what such slots have added. But no confirmation

@@ -168,6 +168,7 @@ func (s *Server) hearLate(v *Verdict, x *Excuses) SlotCounts {
 	case s.Pace.Late < mostLate:
 		s.Pace.Late++
 		s.Pace.overhear(&s.Terms, cmp.Or(s.RemovedMs, s.AtMs))
+		return s.waiveRenewed(v, x)
 	}
 	return SlotCounts{}
 }
