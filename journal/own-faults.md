@@ -61,3 +61,14 @@ By itself it catches 10 of the fold's 20 planted bugs. It has no follow-ups, add
 - A tenant that uses more large regions than a coordinator keeps ready is refused, and that excuses silence in the region, but no slot.
 - The last 1,000 rows of refused slots are kept, with up to 200 in each. Older ones, more than 4,000 a second, and all before cluster version 2 excuse their region's slots of that time.
 - While the ledger is stopped, an honest agent and one that withholds leave the same record. That cannot be fixed.
+
+## One rule for excuses
+
+Testers (models) then found that excuses were too wide and too narrow at once. All were outages of a region, so one coordinator's late word [cleared true flags](bugs/returning-coordinator-clears-flags.md),
+while [a town's loss of UDP](bugs/near-verifiers-lose-udp.md), which is no region's outage, excused nothing.
+
+Now an excuse names what failed (a server's slot, a verifier or an area), has its end from when it is noted, and voids only what that failure can have caused. This replaces some of the limits above:
+see [refusals](bugs/refusals-excuse-stopped-servers.md) and [load balancers](bugs/dead-balancer-blames-servers.md).
+
+The model could not find these, because it is handed its excuses. `TestStatementsAndFeedsTellWhatAgentsDidUnderRandomFaults` in `internal/node` runs real nodes and agents in two towns, in fake time,
+and holds statements and feeds to the audit log and to what each agent did. It has no WebSockets, proxies, edits or faults of replicas.

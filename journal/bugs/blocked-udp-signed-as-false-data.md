@@ -6,6 +6,6 @@
 
 **Cause.** `Prover.order` keeps WebSockets as a route for a challenge with data, though they time only the key.
 
-**Open.** No fix has been tried. That route could be left out for such a challenge.
+**Fix.** That route is left out for such a challenge. It could never prove data, so nothing is lost.
 
-**Test.** `TestKnownAProofOfDataFallsBackToWebSockets`, which is expected to fail.
+**Test.** `TestAProofOfDataDoesNotFallBackToWebSockets`.

@@ -6,6 +6,8 @@
 
 **Cause.** `variety.add` hashes only aligned blocks.
 
-**Open.** No fix has been tried. Windows chosen by a rolling hash would find copies at any offset.
+**Fix.** A rolling hash picks runs of 256 bytes by their content, so copies are picked at any offset. The greater of the two shares counts.
 
-**Test.** `TestKnownRepeatsOffTheGridAreNotCounted`, which is expected to fail.
+**Cost.** One more pass over each byte. A commit that an earlier release left unfinished starts again.
+
+**Tests.** `TestRepeatsAreCountedAtAnyOffset` and `TestTheShareOfRepeatsOffTheGridIsMeasured`.

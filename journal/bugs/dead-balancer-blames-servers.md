@@ -1,6 +1,6 @@
 # A dead load balancer is signed as stopped servers
 
-**Found by** the developer of [the service's own faults](../own-faults.md). **Open** for coordinators without `--public-url`.
+**Found by** the developer of [the service's own faults](../own-faults.md). **Open** for a failure that shows only from outside, or only to some of a tenant's callers, and for a name that is neither in `hosts` nor in `--public-url`.
 
 **How it shows.** The coordinators work, but agents cannot reach them: the operator's load balancer is down, its name does not resolve, or the certificate lacks that name. Their servers are flagged `stopped`, and statements list no outage.
 
@@ -11,9 +11,16 @@ Without it, the server is flagged within 18 s of the cluster's start. The call s
 
 A first version took any problem document for a coordinator's answer. But the shipped nginx configuration writes one itself when it reaches none. Only a 429 now counts, since a host could earn an excuse by bringing that about.
 
+**Fix for default settings.** From cluster version 3, coordinators learn the address from agents' asks, and keep it in the catalog. It counts only if its name is the coordinator's own or in its `hosts`, and it has answered once.
+So a host cannot name a proxy of its own. Its failure is an outage until the tenant gets a verdict by another way, so a retired balancer is forgotten.
+
+**Cost.** Each coordinator makes one TLS handshake with the balancer for each uptime entry.
+
+**Why the rest cannot be fixed.** If the balancer answers the coordinators and no agent gets through, the service receives just what it does when the agents are stopped. An agent's later word is the host's.
+
 | Not built | Why not |
 |---|---|
-| Learn the URL from agents' asks | A host could name a proxy of its own, and stop it. If only enrolled `hosts` count, a retired balancer is an outage for ever |
 | Excuse the time in which all of a tenant's agents are silent | A host could stop them all |
 
-**Tests.** `TestAProbeFailsWithItsLoadBalancer`. `lab/known/dead-balancer-blames-servers.sh` gives no URL, and is expected to fail.
+**Tests.** `TestAFailureOfTheEntranceThatAgentsUseIsAnOutage`, `TestAHostEarnsNoExcuseByNamingAnEntrance`, `TestARetiredEntranceIsNoOutageOnceVerdictsComeByAnother` and `TestAProbeFailsWithItsLoadBalancer`.
+`TestKnownABalancerThatFailsOnlyForAgentsIsNoOutage` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** The prover falls back to WebSockets through its proxy. `takeCheck` takes the address before it asks whether an outage disturbed the check.
 
-**Open.** No fix has been tried. An address seen during an outage could be ignored.
+**Fix.** No address is taken from a verifier that [lacked UDP](near-verifiers-lose-udp.md). That is known up to 9 s late, and one check raises these flags. So an agent that has had UDP also keeps off its proxy until UDP has failed for 12 s.
 
-**Test.** `TestKnownAnOutagesDetourIsHeldAgainstAServer`, which is expected to fail.
+**Cost.** An agent whose own UDP is blocked has failed checks for those 12 s.
+
+**Tests.** `TestALossOfUDPExcusesOnlyWhatItCanHaveCaused` and `TestUDPThatHasWorkedIsExpectedUntilItHasFailedForAWhile`.

@@ -19,3 +19,17 @@ func TestKnownAServerThatWasNeverConfirmedIsNotScored(t *testing.T) {
 	require.Equal(t, 30, confirmed.counts.Slow)
 	knowntest.Fails(t, "moved-data-never-scored", func(t require.TestingT) { require.NotZero(t, never.counts.Slow) })
 }
+
+func TestKnownASlotThatIsWithheldInAnOutageIsNotMissed(t *testing.T) {
+	w := newWatched()
+	w.outage(1)
+	w.now++ // The host had this slot's challenge, and submits nothing.
+	w.play(1, api.Confirmed, 0, 0, 0)
+	knowntest.Fails(t, "slots-withheld-in-an-outage", func(t require.TestingT) { require.NotZero(t, w.counts.Missed) })
+}
+
+func TestKnownACutOfUDPThatNoPingMeetsMakesASlotSlow(t *testing.T) {
+	w := newWatched()
+	w.play(1, api.Confirmed, 3, 3, 3) // Each verifier lost three probes, and no excuse is on record.
+	knowntest.Fails(t, "honest-slots-signed-as-lost", func(t require.TestingT) { require.Zero(t, w.counts.Slow) })
+}
