@@ -9,7 +9,9 @@
 **Fix.** Probation ends only once a peer has fetched a report from the surveyed run at the listed address. A survey that began before the address changed is dropped.
 The coordinator's own test of that address would not do, since a coordinator need not have UDP.
 
-**What is left.** Peers use `peer_udp` where there is one, so it must be changed with `address`.
+**Wrong guess.** The first fix always called `peer_udp`, which in the tester's script still led to the old machine. A run that was first surveyed under another address must now answer at the public one.
+
+**What is left.** An old machine that restarts after the edit passes, if `peer_udp` still leads to it.
 
 **Cost.** One more exchange for each survey on probation. A verifier that its peers cannot call now stays on probation, and its note says why.
 

@@ -22,9 +22,12 @@ type member struct {
 	Host
 	listing string // the id of Host.Listing
 	udp     string // where its peers reach it
+	address string // where provers do
 	key     sig.PublicKey
 	checker func() (*sig.Checker, error)
 	live    *roster.Member
+	// readdressed is set by its claim: this run was first surveyed under another address.
+	readdressed bool
 }
 
 // readFleet leaves out verifiers that are set aside, revoked or exempt.
@@ -45,7 +48,7 @@ func readFleet(s *catalog.Snapshot, r *roster.Roster) *fleet {
 			continue // no verifier can be up with such a key
 		}
 		m := &member{
-			Host: Host{Listing: listing.Listing, Standing: v.Standing}, listing: v.Listing, udp: cmp.Or(v.PeerUDP, v.UDP),
+			Host: Host{Listing: listing.Listing, Standing: v.Standing}, listing: v.Listing, udp: cmp.Or(v.PeerUDP, v.UDP), address: v.UDP,
 			key: key, checker: sync.OnceValues(func() (*sig.Checker, error) { return sig.NewChecker(key) }),
 			live: r.Member(name),
 		}

@@ -123,7 +123,11 @@ func (f *fleet) answersAtItsAddress(ctx context.Context, s sighting) bool {
 	if !up || lease.Run != s.seenRun {
 		return false
 	}
-	_, signed := f.fetchReport(ctx, s.member, peer, lease)
+	subject := *s.member
+	if subject.readdressed { // An address that it has for its peers may still lead to the old machine.
+		subject.udp = subject.address
+	}
+	_, signed := f.fetchReport(ctx, &subject, peer, lease)
 	return signed
 }
 

@@ -101,18 +101,23 @@ func TestTheOldMachineCannotPassTheSurveyForANewAddress(t *testing.T) {
 		stamptest.FollowFakeTime()
 		w := newWorld(t, false, honest("", five...)...)
 		w.await(catalog.Active, five...)
-		listAt := func(address string) *catalog.Verifier {
+		listAt := func(address, forPeers string) *catalog.Verifier {
 			w.update(func(tx *catalog.Tx) {
 				v, _ := catalog.Verifiers.Read(tx, "Sofia")
 				v.SetStanding(tx, catalog.Probation)
 				v.UDP = address
+				v.PeerUDP = forPeers
 				catalog.Verifiers.Put(tx, "Sofia", v)
 			})
 			time.Sleep(longestProbationRetry + claimLife)
 			return w.entry("Sofia")
 		}
-		moved := listAt("127.0.0.2:1")
-		require.Equal(t, Finding{catalog.Probation, noteElsewhere}, Finding{moved.Standing, moved.Note})
-		require.Equal(t, catalog.Active, listAt(trueAddress).Standing)
+		for _, forPeers := range []string{"", trueAddress} {
+			moved := listAt("127.0.0.2:1", forPeers)
+			require.Equal(t, Finding{catalog.Probation, noteElsewhere}, Finding{moved.Standing, moved.Note})
+		}
+		w.edit("Sofia", func(n *node) { n.run++ })
+		require.Equal(t, catalog.Active, listAt("127.0.0.2:1", trueAddress).Standing, "its peers need not reach a new run's public address")
+		require.Equal(t, catalog.Active, listAt(trueAddress, "").Standing)
 	})
 }

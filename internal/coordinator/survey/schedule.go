@@ -37,6 +37,8 @@ type appointment struct {
 	Listing string `json:"listing"`
 	Run     uint64 `json:"run,string"`
 	DueMs   int64  `json:"due_ms"`
+	// Address is the one under which this run was first surveyed, or last passed.
+	Address string `json:"address,omitzero"`
 	// RetryMs is the last wait, before it was spread.
 	RetryMs int64 `json:"retry_ms,omitzero"`
 }
@@ -45,6 +47,14 @@ type appointment struct {
 // allows is from when it was active.
 func (a *appointment) isFor(m *member, run uint64) bool {
 	return a.Listing == m.listing && a.Run == run && (m.Standing == catalog.Active || a.RetryMs <= longestProbationRetry.Milliseconds())
+}
+
+// addressOf returns the Address for a run's next appointment.
+func (a *appointment) addressOf(m *member, run uint64) string {
+	if a.Run != run || a.Address == "" || m.Standing == catalog.Active {
+		return m.address
+	}
+	return a.Address
 }
 
 // isAhead reports whether the appointment has yet to fall due. One that is much further off than its wait was made while
@@ -81,9 +91,13 @@ func (f *fleet) claim(tx *catalog.Tx, nowMs int64) []*member {
 	subjects := f.due(tx.Snapshot(), nowMs)
 	for _, m := range subjects {
 		a, _ := appointments.Read(tx, m.Verifier)
-		if run, _ := m.run(); !a.isFor(m, run) {
+		run, _ := m.run()
+		address := a.addressOf(m, run)
+		if !a.isFor(m, run) {
 			a = appointment{Listing: m.listing, Run: run}
 		}
+		a.Address = address
+		m.readdressed = address != m.address
 		a.DueMs = nowMs + claimLife.Milliseconds()
 		appointments.Put(tx, m.Verifier, a)
 	}
@@ -110,6 +124,7 @@ func book(tx *catalog.Tx, s sighting, standing catalog.Standing, nowMs int64) {
 	// The spread keeps a fleet that started together from falling due together.
 	wait := retry - rand.N(retry/2)
 	appointments.Put(tx, s.Verifier, appointment{
-		Listing: s.listing, Run: s.seenRun, DueMs: nowMs + wait.Milliseconds(), RetryMs: retry.Milliseconds(),
+		Listing: s.listing, Run: s.seenRun, Address: a.addressOf(s.member, s.seenRun),
+		DueMs: nowMs + wait.Milliseconds(), RetryMs: retry.Milliseconds(),
 	})
 }

@@ -21,7 +21,7 @@ func (f *fleet) stillListed(sightings []sighting, measured *fleet) (kept []sight
 	outdated := func(t Trip) bool { return !f.has(t.Timer, measured.members[t.Timer].listing) }
 	for _, s := range sightings {
 		losesConflict := slices.ContainsFunc(s.trips, func(t Trip) bool { return outdated(t) && measured.impossible(t) })
-		if f.has(s.Verifier, s.listing) && f.members[s.Verifier].udp == s.udp && !losesConflict {
+		if f.has(s.Verifier, s.listing) && f.members[s.Verifier].address == s.address && !losesConflict {
 			s.trips = slices.DeleteFunc(slices.Clone(s.trips), outdated)
 			kept = append(kept, s)
 		}
