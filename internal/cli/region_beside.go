@@ -3,6 +3,7 @@ package cli
 // This file has the commands for what lies beside a region's border: its rule for re-checks, and its exclusion zones.
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -96,7 +97,11 @@ func (a *app) regionZonesCommand() *cobra.Command {
 				if err := service.RemoveZones(cmd.Context(), args[0]); err != nil {
 					return err
 				}
-				return a.printRegion(cmd, service, args[0])
+				err := a.printRegion(cmd, service, args[0])
+				if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeUnknownRegion {
+					return a.say(cmd, struct{}{}, "Removed the zones of %s, which has been withdrawn.", args[0])
+				}
+				return err
 			}),
 		},
 	)

@@ -14,16 +14,23 @@ import (
 
 // changeBeside makes a change to what lies beside the border of the request's region, which must exist.
 func changeBeside(r *web.Request, change func(tx *catalog.Tx, id string) (any, error)) (any, error) {
-	name := r.PathValue("name")
 	return r.Change(func(tx *catalog.Tx) (any, error) {
-		if err := challenge.ExtrasFeature.Require(tx.Version()); err != nil {
+		if err := checkBeside(r, tx); err != nil {
 			return nil, err
 		}
-		if _, exists := catalog.RegionFor(tx.Snapshot(), r.Tenant, name); !exists {
-			return nil, catalog.NoRegion(name)
-		}
-		return change(tx, catalog.RegionID(r.Tenant, name))
+		return change(tx, catalog.RegionID(r.Tenant, r.PathValue("name")))
 	})
+}
+
+// checkBeside refuses unless the request's region can have zones and a rule for re-checks.
+func checkBeside(r *web.Request, tx *catalog.Tx) error {
+	if err := challenge.ExtrasFeature.Require(tx.Version()); err != nil {
+		return err
+	}
+	if _, exists := catalog.RegionFor(tx.Snapshot(), r.Tenant, r.PathValue("name")); !exists {
+		return catalog.NoRegion(r.PathValue("name"))
+	}
+	return nil
 }
 
 func putRecheck(r *web.Request) (any, error) {
@@ -106,10 +113,14 @@ func (s *service) currentBorder(r *web.Request) ([]byte, error) {
 }
 
 func removeExclusionZones(r *web.Request) (any, error) {
-	return changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
-		if !catalog.RemoveZones(tx, id) {
-			return nil, api.Refuse(api.CodeNotFound, "you have uploaded no zones for the region %s", r.PathValue("name"))
+	name := r.PathValue("name")
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		if catalog.RemoveZones(tx, catalog.RegionID(r.Tenant, name)) { // They outlast a region that is withdrawn.
+			return done{}, nil
 		}
-		return done{}, nil
+		if err := checkBeside(r, tx); err != nil {
+			return nil, err
+		}
+		return nil, api.Refuse(api.CodeNotFound, "you have uploaded no zones for the region %s", name)
 	})
 }
