@@ -200,6 +200,9 @@ func testAPlanCannotStrandANodeThatIsOff(t *testing.T) {
 		assert.Equal(t, 3, code)
 		assert.Contains(t, stderr, "would know no working coordinator: v5")
 	}, patience, time.Second)
+
+	plan.spec("v5").ErrorKm++
+	c.refused(3, "would know no working coordinator: v5", plan.apply("--remove", "--dry-run")...)
 }
 
 func TestAPlanThatGivesUpDeadVerifiersIsNotHeldUpByThem(t *testing.T) {

@@ -8,6 +8,6 @@
 
 **Fix.** A proposal's impact includes the nodes that its coordinators' removal would strand. Replicas are counted when a plan is compared, when a token is made, and before a join is saved.
 
-**Left.** A verifier that is off, and that the same plan moves, is taken for one that is removed, so only the real run finds that it would be stranded. That is by reading.
+A verifier that is off, and that the same plan moves, was still taken for one that is removed. It is now left out of the nodes that the plan stops.
 
 **Test.** `TestAPlanCannotStrandANodeThatIsOff` and `TestAPlanCannotHaveMoreReplicasThanALedger` in `internal/node`.

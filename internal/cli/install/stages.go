@@ -47,8 +47,14 @@ func (c *Changes) await(role identity.Role, idle []api.NodeSpec) bool {
 
 // now is the cluster just after the changes, when no new node has started.
 func (c *Changes) now() api.Proposal {
+	// A verifier that is edited while it is idle neither stops nor runs. In Stop alone it would be taken for removed.
+	staysIdle := func(name string) bool {
+		return !c.working[name] && slices.ContainsFunc(c.Edit, func(spec api.NodeSpec) bool {
+			return spec.Name == name && spec.Role == string(identity.Verifier)
+		})
+	}
 	return api.Proposal{
-		Stop: c.Interrupted, InTurn: severalReplicas(c.Remove),
+		Stop: slices.DeleteFunc(slices.Clone(c.Interrupted), staysIdle), InTurn: severalReplicas(c.Remove),
 		Run: slices.DeleteFunc(slices.Clone(c.Edit), func(spec api.NodeSpec) bool { return !c.working[spec.Name] }),
 	}
 }
