@@ -6,7 +6,6 @@
 
 **Cause.** Such a verifier has no bearing, so it does nothing to surround the centre, and a far one does nothing for the proof. The empty set was taken to mean that nobody was up.
 
-**Fix.** The set is filled before it is found empty. That costs nothing. A verifier from 1 to 10 m from the centre still has a bearing for the judge and none for the picker,
-so a challenge that needs its bearing is taken for one that verifiers which are down have put out of reach.
+**Fix.** The set is filled before it is found empty. That costs nothing. The picker also gave no bearing to a verifier within 10 m of the centre, where the judge's limit is 1 m. It now uses 1.1 m.
 
-**Test.** `TestAVerifierAtTheCentreStillMeasuresADistance`.
+**Tests.** `TestAVerifierAtTheCentreStillMeasuresADistance` and `TestAVerifierNearTheCentreHasABearingIfTheJudgeGivesItOne`.

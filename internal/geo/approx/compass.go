@@ -6,8 +6,8 @@ import (
 	"regioncheck/internal/geo"
 )
 
-// atCentreKm is how near the centre a verifier is taken to have no bearing from it.
-const atCentreKm = 0.01
+// atCentreKm is how near the centre a verifier is taken to have no bearing from it. It is just over the judge's metre.
+const atCentreKm = 0.0011
 
 // Compass is a set of the 64 equal arcs around a region's centre. Verifiers surround the centre if every arc is faced
 // by one, and still do after a loss if every arc is faced by two.
