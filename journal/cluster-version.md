@@ -40,7 +40,7 @@ It is shut out, `status` names it, and it works again when it is upgraded. If mo
 
 A coordinator refuses the check-in of a node that is too old, only so that the node logs the cause. 0.5.1 logs one failure a minute, so a coordinator that is down can delay that line.
 
-There is no option to finish without a node that is off. It would be safe for a verifier, and is worth adding once a fleet is so large that one is always down.
+Only [a drained verifier](bugs/finish-needs-every-verifier.md) may be off.
 
 ## The pause in verdicts
 

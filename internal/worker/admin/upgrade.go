@@ -62,6 +62,8 @@ func (s *service) raiseVersion(r *web.Request) error {
 // A census is what the nodes have said of themselves.
 type census struct {
 	nodes []string
+	// drained are verifiers that need not be heard. Nothing depends on them, and one that returns too old is shut out.
+	drained []string
 	// heard has what each coordinator has heard, and members what the ledger's replicas say now.
 	heard   []enrol.Heard
 	members []ledger.Member
@@ -75,6 +77,9 @@ func (s *service) takeCensus(ctx context.Context) (census, error) {
 	c := census{heard: s.heardByAll(ctx, snapshot)}
 	for name := range enrol.Nodes.All(snapshot, "") {
 		c.nodes = append(c.nodes, name)
+		if verifier, listed := catalog.Verifiers.Get(snapshot, name); listed && verifier.Draining {
+			c.drained = append(c.drained, name)
+		}
 	}
 	replicas, err := s.Replicas.Status(ctx) // last, since the ledger would stop if most had gone back
 	c.members = replicas.Members
@@ -114,7 +119,9 @@ func (c census) lagging(within time.Duration) (old, unheard []string) {
 	for _, name := range c.nodes {
 		switch report, found := releaseReport(c.heard, name); {
 		case !found || report.AgeMs >= within.Milliseconds():
-			unheard = append(unheard, name)
+			if within < censusTime || !slices.Contains(c.drained, name) { // One that runs has had time to say.
+				unheard = append(unheard, name)
+			}
 		case report.Supports < version.Newest:
 			old = append(old, name)
 		}
@@ -137,7 +144,8 @@ func refuseLagging(old, unheard []string) error {
 		causes = append(causes, fmt.Sprintf("upgrade these nodes to %s: %s", version.Release, some(old)))
 	}
 	if len(unheard) > 0 {
-		causes = append(causes, "start or remove these nodes, which no upgraded coordinator has heard: "+some(unheard))
+		causes = append(causes, "start or remove these nodes, which no upgraded coordinator has heard: "+some(unheard)+
+			" (a verifier may be drained instead)")
 	}
 	return api.Refuse(api.CodeConflict, "the upgrade cannot be finished yet: %s", strings.Join(causes, "; "))
 }

@@ -30,6 +30,14 @@ func TestAnUpgradeIsFinishedOnlyOnEveryNodesNewWord(t *testing.T) {
 		}},
 		"one is old":          {func(c *census, _ time.Duration) { c.heard[0].Reports["v1"] = old }, "upgrade these nodes to " + version.Release + ": v1"},
 		"one was never heard": {func(c *census, _ time.Duration) { c.nodes = append(c.nodes, "spare") }, "has heard: spare"},
+		"a drained verifier is off": {edit: func(c *census, _ time.Duration) {
+			c.drained = []string{"v1"}
+			delete(c.heard[0].Reports, "v1")
+		}},
+		"a drained verifier is old, and checks in late": {func(c *census, waited time.Duration) {
+			c.drained = []string{"v1"}
+			c.heard[0].Reports["v1"] = aged(old, (waited+time.Second)%(4*time.Second))
+		}, version.Release + ": v1"},
 		"one is a version behind": {func(c *census, _ time.Duration) {
 			c.heard[0].Reports["v1"] = enrol.Report{Release: "0.6.0-dev", Supports: version.V2}
 		}, version.Release + ": v1"},
