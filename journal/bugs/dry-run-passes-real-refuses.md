@@ -8,6 +8,6 @@
 
 **Fix.** A proposal's impact includes the nodes that its coordinators' removal would strand. Replicas are counted when a plan is compared, when a token is made, and before a join is saved.
 
-A verifier that is off, and that the same plan moves, was still taken for one that is removed. It is now left out of the nodes that the plan stops.
+A verifier that is off, and that the same plan moves, was still taken for one that is removed. Such a plan's end is now weighed too. Leaving that verifier out of the nodes that stop was wrong, since another coordinator may hear it.
 
 **Test.** `TestAPlanCannotStrandANodeThatIsOff` and `TestAPlanCannotHaveMoreReplicasThanALedger` in `internal/node`.

@@ -21,10 +21,17 @@ func (c *Changes) Judge(plan Plan, impactOf func(api.Proposal) (api.Impact, erro
 	if err == nil && !impact.Safe && c.await(identity.Verifier, c.Add) {
 		impact, err = impactOf(c.now())
 	}
-	if err != nil || !impact.Safe || len(c.Later) == 0 {
+	if err != nil || !impact.Safe || len(c.Later) == 0 && !c.mayStrandAnEditedNode() {
 		return impact, err
 	}
 	return impactOf(c.end())
+}
+
+// mayStrandAnEditedNode reports whether a coordinator goes while a node is interrupted by its edit. The service takes all
+// that a proposal stops for removed, so only the plan's end shows whether that node is stranded.
+func (c *Changes) mayStrandAnEditedNode() bool {
+	return len(c.Interrupted) > len(c.Remove) &&
+		slices.ContainsFunc(c.Remove, func(spec api.NodeSpec) bool { return spec.Role == string(identity.Coordinator) })
 }
 
 // await puts off the removal of a role's working nodes, if some of the idle have that role. It reports whether it did.
@@ -47,14 +54,8 @@ func (c *Changes) await(role identity.Role, idle []api.NodeSpec) bool {
 
 // now is the cluster just after the changes, when no new node has started.
 func (c *Changes) now() api.Proposal {
-	// A verifier that is edited while it is idle neither stops nor runs. In Stop alone it would be taken for removed.
-	staysIdle := func(name string) bool {
-		return !c.working[name] && slices.ContainsFunc(c.Edit, func(spec api.NodeSpec) bool {
-			return spec.Name == name && spec.Role == string(identity.Verifier)
-		})
-	}
 	return api.Proposal{
-		Stop: slices.DeleteFunc(slices.Clone(c.Interrupted), staysIdle), InTurn: severalReplicas(c.Remove),
+		Stop: c.Interrupted, InTurn: severalReplicas(c.Remove),
 		Run: slices.DeleteFunc(slices.Clone(c.Edit), func(spec api.NodeSpec) bool { return !c.working[spec.Name] }),
 	}
 }
