@@ -10,6 +10,6 @@
 
 **Cost.** If both clocks are ahead, a key ends early and for good.
 
-Join tokens of nodes and of fleets had the same fault. The same code now deletes them, which `TestAnExpiredTokenStaysRefusedWhenTheClocksGoBack` shows.
+Join tokens of nodes and of fleets had the same fault. The same code now marks them, which `TestAnExpiredTokenStaysRefusedWhenTheClocksGoBack` shows.
 
 **Test.** `TestAKeyExpiresForGoodOnlyByTwoClocks` and `TestAKeyThatHasExpiredStaysRefusedWhenTheClocksGoBack`.

@@ -22,6 +22,8 @@ type token struct {
 	Replace bool         `json:"replace,omitzero"`
 	Force   bool         `json:"force,omitzero"`
 	Expires time.Time    `json:"expires"`
+	// Expired is set once two clocks have passed Expires, so that none can bring the token back.
+	Expired bool `json:"expired,omitzero"`
 	// Issued is the certificate that it bought, so that a lost answer can be asked for again.
 	Issued []byte `json:"issued,omitzero"`
 
@@ -68,7 +70,7 @@ func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 
 // works reports whether a token would admit a machine now.
 func (r *Registry) works(s *catalog.Snapshot, id string, t *token) bool {
-	if t.Issued != nil || r.Catalog.Now().After(t.Expires) || r.Catalog.RecoveredSince(cmp.Or(t.Made, tokens.RevisionOf(s, id))) {
+	if t.Issued != nil || t.Expired || r.Catalog.Now().After(t.Expires) || r.Catalog.RecoveredSince(cmp.Or(t.Made, tokens.RevisionOf(s, id))) {
 		return false
 	}
 	// If its maker is not known, any admin key that held within the longest life before its end may be that.
@@ -80,10 +82,19 @@ func (r *Registry) works(s *catalog.Snapshot, id string, t *token) bool {
 	return true
 }
 
-// KeepExpiringTokens deletes each join token whose time has come, until ctx ends.
-func (r *Registry) KeepExpiringTokens(ctx context.Context) {
-	catalog.Expiry[token]{Kind: tokens, At: func(t *token) time.Time { return t.Expires }}.Keep(ctx, r.Catalog)
+var tokenExpiry = catalog.Expiry[token]{
+	Kind: tokens,
+	At: func(t *token) time.Time {
+		if t.Expired || t.Issued != nil {
+			return time.Time{}
+		}
+		return t.Expires
+	},
+	Mark: func(t *token) { t.Expired = true },
 }
+
+// KeepExpiringTokens sets Expired on each unused join token whose time has come, until ctx ends.
+func (r *Registry) KeepExpiringTokens(ctx context.Context) { tokenExpiry.Keep(ctx, r.Catalog) }
 
 // guardMaker makes the ledger refuse the change if the maker's revocation is saved first.
 func (t *token) guardMaker(tx *catalog.Tx) {

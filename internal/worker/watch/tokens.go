@@ -16,7 +16,17 @@ var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quo
 		return catalog.Shown{Tenant: path.Dir(id), Name: token.ID, Value: token}
 	})
 
-var tokenExpiry = catalog.Expiry[api.FleetToken]{Kind: tokens, At: func(token *api.FleetToken) time.Time { return token.ExpiresAt }}
+// tokenExpiry takes an expired token's uses, so that no clock can bring it back.
+var tokenExpiry = catalog.Expiry[api.FleetToken]{
+	Kind: tokens,
+	At: func(token *api.FleetToken) time.Time {
+		if token.UsesLeft == 0 {
+			return time.Time{}
+		}
+		return token.ExpiresAt
+	},
+	Mark: func(token *api.FleetToken) { token.UsesLeft = 0 },
+}
 
 const tokenPrefix = "rcf"
 
