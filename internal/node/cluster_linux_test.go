@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -177,11 +178,14 @@ func (c *cluster) command(args ...string) (code int, stdout, stderr string) {
 	return code, strings.TrimSpace(out.String()), errs.String()
 }
 
+// waitedOut matches a refusal that the command waited out by itself. To run it again for that would make its change twice.
+var waitedOut = regexp.MustCompile(`(?m)^Not yet: .*$`)
+
 // settled repeats a command while the coordinator is unsure of its verifiers or its catalog, as it is after a busy machine has stalled it.
 func (c *cluster) settled(args ...string) (code int, stdout, stderr string) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(tick) {
 		code, stdout, stderr = c.command(args...)
-		said := stderr
+		said := waitedOut.ReplaceAllString(stderr, "")
 		if code != 0 && slices.Contains(args, "--json") { // Its problems are then in the output.
 			said += stdout
 		}
