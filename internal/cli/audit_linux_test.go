@@ -51,11 +51,10 @@ func (a auditor) extractsAndProofs() {
 	t, key := a.t, " --lab --key "+a.AuditKey
 	check := func(subjects ...string) {
 		for _, subject := range subjects {
-			_, err := a.Provers.One(t.Context(), load.Prover{
+			a.Play(load.Prover{
 				Tenant: sandbox.Tenant, Region: "US-CO", Subject: subject, Kind: history.Honest, Position: labtest.Denver,
 				Hint: true, // Without one, a check may look again, which saves a second verdict.
 			})
-			require.NoError(t, err)
 		}
 	}
 	check("alice", "bob")

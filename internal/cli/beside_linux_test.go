@@ -26,11 +26,8 @@ func TestZonesRechecksAndTravelFromUploadToVerify(t *testing.T) {
 	lab, dir := labtest.Start(t, sandbox.Config{Slow: 3 * labtest.Slow}), t.TempDir()
 	denver := lab.EnvAt(labtest.Denver)
 	try := func(line string) (int, string, string) {
-		command := lab.Command(denver, strings.Fields(line)...)
-		var stderr strings.Builder
-		command.Dir, command.Stderr = dir, &stderr
-		out, _ := command.Output()
-		return command.ProcessState.ExitCode(), string(out), stderr.String()
+		ended := lab.Run(denver, dir, strings.Fields(line)...)
+		return ended.Code, ended.Stdout, ended.Stderr
 	}
 	run := func(want int, line string) string {
 		t.Helper()
@@ -53,13 +50,16 @@ func TestZonesRechecksAndTravelFromUploadToVerify(t *testing.T) {
 	check := func(want int, rest string) string {
 		t.Helper()
 		for {
-			code, out, stderr := try("check stadium US-CO --near-km 2500 --accuracy-km 0.02 --device " + rest)
-			saved++
+			var code int
+			var out, stderr string
+			saved += 1 + lab.Unspoiled(func() {
+				code, out, stderr = try("check stadium US-CO --near-km 2500 --accuracy-km 0.02 --device " + rest)
+				require.Contains(t, []int{want, 3}, code, "%s\n%s%s", rest, out, stderr)
+			})
 			if !stalledVerifier.MatchString(out) {
 				require.Equal(t, want, code, "%s\n%s%s", rest, out, stderr)
 				return out
 			}
-			require.Contains(t, []int{want, 3}, code, "%s\n%s%s", rest, out, stderr)
 			t.Logf("a verifier stalled in check %d", saved)
 			require.Less(t, saved, 30, "too many checks were spoiled\n%s", out)
 		}

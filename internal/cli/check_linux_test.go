@@ -3,6 +3,7 @@ package cli_test
 import (
 	"crypto/rand"
 	"crypto/x509"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,16 +27,31 @@ func TestACheckFromRequestToAudit(t *testing.T) {
 	denver, cheyenne := lab.EnvAt(labtest.Denver), lab.EnvAt(labtest.Cheyenne)
 	run := func(env []string, code int, args ...string) string {
 		t.Helper()
-		command := lab.Command(env, args...)
-		var stderr strings.Builder
-		command.Dir, command.Stderr = dir, &stderr
-		out, _ := command.Output()
-		require.Equal(t, code, command.ProcessState.ExitCode(), "%v\n%s%s", args, out, &stderr)
-		return string(out)
+		ended := lab.Run(env, dir, args...)
+		require.Equal(t, code, ended.Code, "%v\n%s", args, ended)
+		return ended.Stdout
+	}
+	// saved counts the verdicts: one for each check, unless the machine stalls.
+	saved := 0
+	unspoiled := func(code int, try func() labtest.Ended) string {
+		t.Helper()
+		var ended labtest.Ended
+		saved += 1 + lab.Unspoiled(func() { ended = try() })
+		require.Equal(t, code, ended.Code, ended.String())
+		return ended.Stdout
+	}
+	check := func(env []string, code int, flags ...string) string {
+		t.Helper()
+		return unspoiled(code, func() labtest.Ended { return lab.Run(env, dir, append([]string{"check", "US-CO"}, flags...)...) })
 	}
 
-	assert.Contains(t, run(denver, 0, "check", "US-CO", "--subject", "alice", "--hint", "39.74,-104.99"), "CONFIRMED in US-CO")
-	assert.Contains(t, run(cheyenne, 3, "check", "US-CO", "--subject", "bob"), "INCONCLUSIVE in US-CO")
+	assert.Contains(t, check(denver, 0, "--subject", "alice", "--hint", "39.74,-104.99"), "CONFIRMED in US-CO")
+	alices := saved
+	assert.Contains(t, check(cheyenne, 3, "--subject", "bob"), "INCONCLUSIVE in US-CO")
+	var bobs strings.Builder
+	for seq := alices + 1; seq <= saved; seq++ {
+		fmt.Fprintf(&bobs, ` +%d .*INCONCLUSIVE.*"bob"\n`, seq)
+	}
 	run(denver, 1, "check", "US-ZZ")
 	run(denver, 2, "check", "US-CO", "--hint", "Denver")
 
@@ -50,24 +66,27 @@ func TestACheckFromRequestToAudit(t *testing.T) {
 	tenant, err := client.New(client.Config{URLs: relay.URLs(), RootCAs: roots, APIKey: lab.APIKeys[sandbox.Tenant]})
 	require.NoError(t, err)
 	defer tenant.Close()
-	challenge, err := tenant.Challenge(t.Context(), api.Ask{Region: "US-CO", Subject: "carol", SubjectKey: subjectKey})
-	require.NoError(t, err)
-	encoded, err := json.Marshal(challenge)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "challenge.json"), encoded, 0o600))
-	kept := run(lab.Env(""), 0, "prove", "challenge.json", "--key", "carol.key", "--json")
+	var challenge *api.Challenge
+	kept := unspoiled(0, func() labtest.Ended {
+		challenge, err = lab.Challenge(tenant, api.Ask{Region: "US-CO", Subject: "carol", SubjectKey: subjectKey})
+		require.NoError(t, err)
+		encoded, err := json.Marshal(challenge)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "challenge.json"), encoded, 0o600))
+		return lab.Run(lab.Env(""), dir, "prove", "challenge.json", "--key", "carol.key", "--json")
+	})
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "kept.json"), []byte(kept), 0o600))
 
-	assert.Len(t, strings.Split(strings.TrimSpace(run(denver, 0, "audit", "--json")), "\n"), 3)
-	assert.Regexp(t, `^ +SEQ .*\n +2 .*INCONCLUSIVE.*"bob"\n$`, run(denver, 0, "audit", "--subject", "bob"))
-	assert.Contains(t, run(denver, 0, "audit", "show", challenge.ID), "as verdict 3 of northline")
+	assert.Len(t, strings.Split(strings.TrimSpace(run(denver, 0, "audit", "--json")), "\n"), saved)
+	assert.Regexp(t, `^ +SEQ .*\n`+bobs.String()+`$`, run(denver, 0, "audit", "--subject", "bob"))
+	assert.Contains(t, run(denver, 0, "audit", "show", challenge.ID), fmt.Sprintf("as verdict %d of northline", saved))
 
-	assert.Contains(t, run(denver, 0, "audit", "export", "history.jsonl"), "verdicts 1 to 3")
+	assert.Contains(t, run(denver, 0, "audit", "export", "history.jsonl"), fmt.Sprint("verdicts 1 to ", saved))
 	verify := []string{"verify", "history.jsonl", "--key", lab.AuditKey, "--kept", "kept.json"}
 	assert.Contains(t, run(nil, 3, verify...), "comes from a lab")
-	assert.Contains(t, run(nil, 0, append(verify, "--lab")...), "VERIFIED: verdicts 1 to 3")
+	assert.Contains(t, run(nil, 0, append(verify, "--lab")...), fmt.Sprint("VERIFIED: verdicts 1 to ", saved))
 
-	assert.Regexp(t, `waived +anchor\n`, run(denver, 0, "check", "US-CO", "--subject", "dan", "--hint", "39.74,-104.99", "--waive", "anchor"))
+	assert.Regexp(t, `waived +anchor\n`, check(denver, 0, "--subject", "dan", "--hint", "39.74,-104.99", "--waive", "anchor"))
 	assert.Regexp(t, `CONFIRMED +\d +anchor +- `, run(denver, 0, "audit", "--subject", "dan"))
 	run(denver, 0, "audit", "export", "history.jsonl")
 	assert.Regexp(t, `by rule \d, waived: anchor +1\n`, run(nil, 0, append(verify, "--lab")...))

@@ -24,7 +24,7 @@ func TestATrialIsComparedAndShownInTheLog(t *testing.T) {
 	device := &api.DevicePosition{Position: api.Point(labtest.Denver), AccuracyKm: 0.05}
 	check := func(ask api.Ask) (*api.Verdict, error) {
 		ask.Region, ask.SubjectKey = "US-CO", key
-		issued, err := service.Challenge(t.Context(), ask)
+		issued, err := a.Challenge(service, ask)
 		if err != nil {
 			return nil, err
 		}

@@ -22,10 +22,8 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 	lab, dir := labtest.Start(t, sandbox.Config{}), t.TempDir()
 	env := lab.EnvAt(labtest.Denver)
 	try := func(args ...string) (code int, printed string) {
-		command := lab.Command(env, args...)
-		command.Dir = dir
-		out, _ := command.CombinedOutput()
-		return command.ProcessState.ExitCode(), string(out)
+		ended := lab.Run(env, dir, args...)
+		return ended.Code, ended.String()
 	}
 	run := func(want int, args ...string) string {
 		t.Helper()
@@ -57,8 +55,11 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 		}
 		return run(0, args...)
 	}
-	check := func(commitment string) []string {
-		return []string{"check", "US-CO", "--hint", "39.74,-104.99", "--commitment", commitment, "--data", "."}
+	refused := func(commitment string) (out string) {
+		lab.Unspoiled(func() {
+			out = run(3, "check", "US-CO", "--hint", "39.74,-104.99", "--commitment", commitment, "--data", ".")
+		})
+		return out
 	}
 
 	write(make([]byte, 4096), "blank")
@@ -85,7 +86,7 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 	})
 
 	store("copy", "disk")
-	assert.Regexp(t, `(?s)has changed.*data_not_proven`, run(3, check(first)...))
+	assert.Regexp(t, `(?s)has changed.*data_not_proven`, refused(first))
 	assert.Contains(t, run(3, "data", "check", "first.index"), "DOES NOT MATCH")
 	second := commit("second.index")
 	run(0, "fleet", "change", "db", "--data", second)
@@ -93,17 +94,17 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 	assert.Contains(t, confirmed(agent...), second)
 
 	require.NoError(t, os.Remove(filepath.Join(dir, "second.index")))
-	assert.Regexp(t, `(?s)has no index.*data_not_proven`, run(3, check(second)...))
+	assert.Regexp(t, `(?s)has no index.*data_not_proven`, refused(second))
 
 	t.Run("moved data passes only if keys alone are checked", func(t *testing.T) {
-		play := func(data bool) *api.Verdict {
-			result, err := lab.Provers.One(t.Context(), load.Prover{
-				Tenant: sandbox.Tenant, Region: "US-CO", Subject: rand.Text(), Hint: true,
-				Kind: cheat.MovedData, Site: labtest.Denver, Position: labtest.Cheyenne, Data: data,
+		play := func(data bool) (verdict *api.Verdict) {
+			lab.Unspoiled(func() {
+				verdict = lab.Play(load.Prover{
+					Tenant: sandbox.Tenant, Region: "US-CO", Subject: rand.Text(), Hint: true,
+					Kind: cheat.MovedData, Site: labtest.Denver, Position: labtest.Cheyenne, Data: data,
+				}).Verdict
 			})
-			require.NoError(t, err)
-			require.NotNil(t, result.Verdict)
-			return result.Verdict
+			return verdict
 		}
 		verdict := play(true)
 		assert.Equal(t, []any{api.Inconclusive, api.ProofData}, []any{verdict.Outcome, verdict.Proof})

@@ -49,7 +49,7 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	require.NoError(t, err)
 	key := recordtest.NewSigner(t).Public().String()
 	check := func(region, subject string) *api.Verdict {
-		issued, err := book.Challenge(ctx, api.Ask{Region: region, Subject: subject, SubjectKey: key, Context: "wager of " + subject})
+		issued, err := lab.Challenge(book, api.Ask{Region: region, Subject: subject, SubjectKey: key, Context: "wager of " + subject})
 		require.NoError(t, err)
 		verdict, err := book.Submit(ctx, api.Submission{Token: issued.Token})
 		require.NoError(t, err)
@@ -112,7 +112,7 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	var previous string
 	move := func(region string, lat float64) string {
 		device := &api.DevicePosition{Position: api.Point{Lat: lat, Lon: -105}, AccuracyKm: 0.02}
-		issued, err := book.Challenge(ctx, api.Ask{Region: region, Subject: "di", SubjectKey: key, NearKm: new(500.0), Device: device, Previous: previous})
+		issued, err := lab.Challenge(book, api.Ask{Region: region, Subject: "di", SubjectKey: key, NearKm: new(500.0), Device: device, Previous: previous})
 		require.NoError(t, err)
 		verdict, err := book.Submit(ctx, api.Submission{Token: issued.Token})
 		require.NoError(t, err)
@@ -122,9 +122,10 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	// Only a position that timing bears out is held against later ones.
 	beginInDenver := func(region string) {
 		line := "check " + region + " --subject di --near-km 500 --device 39.741234,-104.99 --accuracy-km 1 --json"
-		out, _ := lab.Command(lab.EnvAt(labtest.Denver), strings.Fields(line)...).Output() // Any outcome will do.
+		var out string
+		lab.Unspoiled(func() { out = lab.Run(lab.EnvAt(labtest.Denver), dir, strings.Fields(line)...).Stdout }) // Any outcome will do.
 		var first api.Verdict
-		require.NoError(t, json.Unmarshal(out, &first))
+		require.NoError(t, json.Unmarshal([]byte(out), &first))
 		previous = first.Token
 	}
 	beginInDenver("US-CO-2")

@@ -134,18 +134,25 @@ func TestServersFromEnrolmentToReport(t *testing.T) {
 func TestAMovedServerIsRejectedByVerifiersThatItsCheckDidNotUse(t *testing.T) {
 	lab, dir := labtest.Start(t, sandbox.Config{Verifiers: append([]string{"nyc-1", "nyc-2"}, sandbox.Colorado...)}), t.TempDir()
 	tenant := lab.As(lab.APIKeys[sandbox.Tenant])
-	token, err := tenant.CreateFleetToken(t.Context(), api.NewFleetToken{
-		Placement: &api.Placement{Region: "US-CO", Site: "Denver", Position: api.Point(labtest.Denver)}, Uses: 1,
+	newYork := lab.EnvAt(geo.Point{Lat: 40.71, Lon: -74.01})
+	var before uint64
+	var ended labtest.Ended
+	lab.Unspoiled(func() {
+		head, err := tenant.Head(t.Context())
+		require.NoError(t, err)
+		before = head.Seq
+		token, err := tenant.CreateFleetToken(t.Context(), api.NewFleetToken{
+			Placement: &api.Placement{Region: "US-CO", Site: "Denver", Position: api.Point(labtest.Denver)}, Uses: 1,
+		})
+		require.NoError(t, err)
+		name := fmt.Sprint("moved-", before) // It must be found at a server's first check.
+		ended = lab.Run(append(newYork, "REGIONCHECK_API_KEY=", "REGIONCHECK_JOIN_TOKEN="+token.Secret), dir,
+			"agent", "--tenant", sandbox.Tenant, "--name", name, "--key", name+".key", "--once")
 	})
-	require.NoError(t, err)
-	newYork := geo.Point{Lat: 40.71, Lon: -74.01}
-	command := lab.Command(append(lab.EnvAt(newYork), "REGIONCHECK_API_KEY=", "REGIONCHECK_JOIN_TOKEN="+token.Secret),
-		"agent", "--tenant", sandbox.Tenant, "--name", "moved", "--key", filepath.Join(dir, "key"), "--once")
-	out, _ := command.CombinedOutput()
-	assert.Contains(t, string(out), "REJECTED")
+	assert.Contains(t, ended.String(), "REJECTED")
 
 	status, err := tenant.FleetStatus(t.Context(), api.FleetQuery{State: api.StateOutside})
 	require.NoError(t, err)
 	require.Len(t, status.Servers, 1)
-	assert.Greater(t, status.Seq, uint64(1))
+	assert.Greater(t, status.Seq, before+1)
 }

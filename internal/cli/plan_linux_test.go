@@ -21,11 +21,9 @@ func TestAnOperatorWeighsADrainAndPlansAnAddition(t *testing.T) {
 	lab, dir := labtest.Start(t, sandbox.Config{Verifiers: append([]string{"phx-1", "dfw-1", "msp-1"}, sandbox.Colorado...)}), t.TempDir()
 	run := func(code int, args ...string) string {
 		t.Helper()
-		command := lab.Command(lab.Env(lab.AdminKey), args...)
-		command.Dir = dir
-		out, _ := command.CombinedOutput()
-		require.Equal(t, code, command.ProcessState.ExitCode(), "%v\n%s", args, out)
-		return string(out)
+		ended := lab.Run(lab.Env(lab.AdminKey), dir, args...)
+		require.Equal(t, code, ended.Code, "%v\n%s", args, ended)
+		return ended.String()
 	}
 	for name, content := range map[string]string{
 		"hosting.csv": "town,lat,lon\nGrand Junction,39.0639,-108.5506\nMiami,25.77,-80.19\n",
@@ -38,8 +36,7 @@ func TestAnOperatorWeighsADrainAndPlansAnAddition(t *testing.T) {
 	}
 
 	assert.Regexp(t, `US-CO would go from \d+% to \d+% of its area confirmed`, run(3, "verifiers", "drain", "abq-1"))
-	_, err := lab.Admin().Drain(t.Context(), false, "abq-1")
-	assert.ErrorContains(t, err, "of its area")
+	assert.ErrorContains(t, lab.Drain(false, "abq-1"), "of its area")
 	run(0, "status", "msp-1")
 	assert.Regexp(t, `^Not safe[^;]*of its people confirmed`, run(3, "status", "abq-1", "--people", "north.csv"))
 	assert.Contains(t, run(1, "status", "abq-1", "--people", "paris.csv"), "nobody in paris.csv")

@@ -20,22 +20,17 @@ import (
 func TestARegionWithNoVerifierInsideIsServedOnlyWithAWaiver(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, sandbox.Config{Coordinators: 1})
-	admin, tenant := lab.Admin(), lab.As(lab.APIKeys[sandbox.Tenant])
-	_, err := admin.Drain(t.Context(), false, "den-1")
-	require.ErrorContains(t, err, "US-CO would have no verifier inside")
-	_, err = admin.Drain(t.Context(), true, "den-1")
-	require.NoError(t, err)
-
-	status, err := admin.Status(t.Context())
-	require.NoError(t, err)
-	assert.Equal(t, []string{"US-CO"}, status.Unanchored)
+	tenant := lab.As(lab.APIKeys[sandbox.Tenant])
+	require.ErrorContains(t, lab.Drain(false, "den-1"), "US-CO would have no verifier inside")
+	require.NoError(t, lab.Drain(true, "den-1"))
+	assert.Equal(t, []string{"US-CO"}, lab.SettledStatus().Unanchored)
 
 	ask := api.Ask{Region: "US-CO", Subject: "ann", SubjectKey: recordtest.NewSigner(t).Public().String()}
-	_, err = tenant.Challenge(t.Context(), ask)
+	_, err := lab.Challenge(tenant, ask)
 	apitest.RequireProblem(t, err, api.CodeNoCoverage)
 
 	ask.Policy.Waive, ask.FreshSeconds = []api.Waiver{api.WaiveAnchor}, new(7)
-	issued, err := tenant.Challenge(t.Context(), ask)
+	issued, err := lab.Challenge(tenant, ask)
 	require.NoError(t, err)
 	verdict, err := tenant.Submit(t.Context(), api.Submission{Token: issued.Token})
 	require.NoError(t, err)
@@ -57,23 +52,20 @@ func TestARegionWhereEveryProofRestsOnOneVerifierIsServedOnlyWithAWaiver(t *test
 	lab := labtest.Start(t, sandbox.Config{Coordinators: 1})
 	admin := lab.Admin()
 	tenant := lab.As(lab.APIKeys[sandbox.Tenant])
-	status, err := admin.Status(t.Context())
-	require.NoError(t, err)
+	status := lab.SettledStatus()
 	at := status.Verifiers[slices.IndexFunc(status.Verifiers, func(v api.VerifierStatus) bool { return v.Name == "den-1" })].Position
-	_, err = admin.PutRegion(t.Context(), "campus", fmt.Appendf(nil,
+	_, err := admin.PutRegion(t.Context(), "campus", fmt.Appendf(nil,
 		`{"type":"Polygon","coordinates":[[[%[1]f,%[2]f],[%[3]f,%[2]f],[%[3]f,%[4]f],[%[1]f,%[4]f],[%[1]f,%[2]f]]]}`,
 		at.Lon-0.03, at.Lat-0.03, at.Lon+0.03, at.Lat+0.03), api.RegionOptions{})
 	require.NoError(t, err)
 
 	ask := api.Ask{Region: "campus", Subject: "ann", SubjectKey: recordtest.NewSigner(t).Public().String()}
-	_, err = tenant.Challenge(t.Context(), ask)
+	_, err = lab.Challenge(tenant, ask)
 	apitest.RequireProblem(t, err, api.CodeNoCoverage)
 	require.ErrorContains(t, err, "would rest on one")
-	status, err = admin.Status(t.Context())
-	require.NoError(t, err)
-	assert.Equal(t, []string{"campus"}, status.RestingOnOne)
+	assert.Equal(t, []string{"campus"}, lab.SettledStatus().RestingOnOne)
 
 	ask.Policy.Waive = []api.Waiver{api.WaiveSurviveLiar}
-	_, err = tenant.Challenge(t.Context(), ask)
+	_, err = lab.Challenge(tenant, ask)
 	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
+	"regioncheck/lab/load"
 )
 
 type cluster struct {
@@ -71,6 +73,11 @@ func (c *cluster) unmeasured(t *testing.T, tenant *client.Client, subject string
 	return verdict
 }
 
+func (c *cluster) fromDenver() (result load.Result) {
+	c.Unspoiled(func() { result = c.Check(labtest.Denver) })
+	return result
+}
+
 func (c *cluster) badRequests(t *testing.T) {
 	ask := func(edit func(*api.Ask)) api.Ask {
 		ask := c.ask("alice")
@@ -109,7 +116,7 @@ func (c *cluster) badRequests(t *testing.T) {
 		{"/v1/audit", nil, api.CodeMethodNotAllowed},
 		{"/v2/verdicts", nil, api.CodeNotFound},
 	} {
-		requireCode(t, test.want, c.northline.Do(t.Context(), http.MethodPost, test.path, test.body, nil), i)
+		requireCode(t, test.want, c.Settled(func() error { return c.northline.Do(t.Context(), http.MethodPost, test.path, test.body, nil) }), i)
 	}
 	for _, query := range []string{"limit=0", "limit=1001", "after=-1", "subjet=alice", "subject=", "from=yesterday", "after=1&after=2",
 		"from=2027-01-05T00:00:00Z&to=2027-01-05T00:00:00Z"} {
@@ -125,7 +132,7 @@ func (c *cluster) badRequests(t *testing.T) {
 }
 
 func (c *cluster) resubmission(t *testing.T) {
-	first := c.Check(labtest.Denver)
+	first := c.fromDenver()
 	require.Equal(t, api.Confirmed, first.Verdict.Outcome)
 	other := c.Check(labtest.Cheyenne)
 	for _, reports := range [][][]byte{first.Submission.Reports, nil, other.Submission.Reports, {[]byte("junk")}} {
@@ -136,7 +143,7 @@ func (c *cluster) resubmission(t *testing.T) {
 }
 
 func (c *cluster) race(t *testing.T) {
-	stolen := c.Check(labtest.Denver).Submission.Reports
+	stolen := c.fromDenver().Submission.Reports
 	token := c.challenge(t, c.northline, "racer").Token
 	verdicts := make([]*api.Verdict, 12)
 	var racers sync.WaitGroup
@@ -158,20 +165,35 @@ func (c *cluster) race(t *testing.T) {
 	}
 }
 
+func firstOf(problems ...*api.Problem) error {
+	if first := cmp.Or(problems...); first != nil {
+		return first
+	}
+	return nil
+}
+
 func (c *cluster) batch(t *testing.T) {
 	var challenges []api.Result[api.Challenge]
 	asks := []any{c.ask("one"), map[string]int{"region": 7}, c.ask(""), c.ask("two")}
-	require.NoError(t, c.northline.Do(t.Context(), http.MethodPost, "/v1/challenges/batch", asks, &challenges))
-	require.Len(t, challenges, 4)
+	require.NoError(t, c.Settled(func() error {
+		challenges = nil
+		require.NoError(t, c.northline.Do(t.Context(), http.MethodPost, "/v1/challenges/batch", asks, &challenges))
+		require.Len(t, challenges, 4)
+		return firstOf(challenges[0].Problem, challenges[3].Problem)
+	}))
 	requireCode(t, api.CodeBadRequest, challenges[1].Problem)
 	requireCode(t, api.CodeBadRequest, challenges[2].Problem)
 
 	measured, one, two := c.Check(labtest.Denver), challenges[0].OK, challenges[3].OK
 	var verdicts []api.Result[api.Verdict]
-	require.NoError(t, c.As("").Do(t.Context(), http.MethodPost, "/v1/verdicts/batch", []api.Submission{
-		{Token: two.Token}, {Token: "forged"}, measured.Submission, {Token: one.Token, Reports: [][]byte{nil}},
-		{Token: two.Token, Reports: measured.Submission.Reports},
-	}, &verdicts))
+	require.NoError(t, c.Settled(func() error {
+		verdicts = nil
+		require.NoError(t, c.As("").Do(t.Context(), http.MethodPost, "/v1/verdicts/batch", []api.Submission{
+			{Token: two.Token}, {Token: "forged"}, measured.Submission, {Token: one.Token, Reports: [][]byte{nil}},
+			{Token: two.Token, Reports: measured.Submission.Reports},
+		}, &verdicts))
+		return firstOf(verdicts[0].Problem, verdicts[2].Problem, verdicts[4].Problem)
+	}))
 	assert.Equal(t, "two", verdicts[0].OK.Subject)
 	requireCode(t, api.CodeBadToken, verdicts[1].Problem)
 	assert.Equal(t, measured.Verdict.Token, verdicts[2].OK.Token)
@@ -187,7 +209,7 @@ func (c *cluster) gate(t *testing.T) {
 		_, err := gate.Pass(t.Context(), v.Token, evidence.Want{Tenant: sandbox.Tenant, Subject: v.Subject, Region: "US-CO", AnySubjectKey: true})
 		return err
 	}
-	denver := c.Check(labtest.Denver).Verdict
+	denver := c.fromDenver().Verdict
 	require.NoError(t, pass(denver))
 	require.ErrorAs(t, pass(c.Check(labtest.Cheyenne).Verdict), new(*evidence.NotConfirmedError))
 	gate.Lab = false

@@ -110,7 +110,7 @@ func (l *limits) liarHelps(t *testing.T) {
 		copies = append(copies, machine{l.Fleet.Find(id).Position, oneAddress})
 	}
 	assert.Equal(t, api.Confirmed, helped(api.Ask{}, copies...).Outcome, "a liar inside together with copies")
-	_, err := l.tenant.Challenge(t.Context(), api.Ask{
+	_, err := l.Challenge(l.tenant, api.Ask{
 		Region: "US-CO", Subject: "mallory", SubjectKey: l.key.Public().String(), Policy: api.Policy{TwoAnchors: true},
 	})
 	assert.ErrorContains(t, err, string(api.CodeNoCoverage), "Colorado has one verifier inside")

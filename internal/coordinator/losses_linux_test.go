@@ -47,8 +47,8 @@ func TestARegionThatLosesCoverageIsNamedWithNoTrafficUntilItRecovers(t *testing.
 	status := await("US-CO", "other/front")
 	assert.Empty(t, append(status.Unsurrounded, status.Unanchored...), "the regions are still served")
 	assert.Positive(t, status.Losses[0].After)
-	printed, _ := lab.Command(lab.Env(lab.AdminKey), "status").Output()
-	assert.Regexp(t, `(?s)LOST COVERAGE.*\nUS-CO +\d+% +\d+%`, string(printed))
+	printed := lab.Run(lab.Env(lab.AdminKey), "", "status").Stdout
+	assert.Regexp(t, `(?s)LOST COVERAGE.*\nUS-CO +\d+% +\d+%`, printed)
 
 	for tenant, want := range map[string][]string{sandbox.Tenant: {"US-CO"}, "other": {"US-CO", "other/front"}} {
 		require.EventuallyWithT(t, func(c *assert.CollectT) {

@@ -74,8 +74,7 @@ func TestProbesThatAreBlockedAtEveryVerifierAreAnOutageForWatchedServers(t *test
 		}, 40*time.Second, 100*time.Millisecond)
 	}
 	await(false, 0)
-	status, err := lab.Admin().Status(t.Context())
-	require.NoError(t, err)
+	status := lab.SettledStatus()
 	for _, v := range status.Verifiers {
 		require.True(t, lab.Injure(scenario.BlockProbes, v.Name))
 	}

@@ -26,11 +26,7 @@ func TestANewCoordinatorRefusesALedgerThatWasRolledBack(t *testing.T) {
 	const replica, coordinator = "replica-1", "coordinator-1"
 	lab := labtest.Start(t, sandbox.Config{})
 	require.NoError(t, lab.KeepData(scenario.Replica))
-	result, err := lab.Provers.One(t.Context(), load.Prover{
-		Tenant: sandbox.Tenant, Region: "US-CO", Subject: "alice", Kind: history.Honest, Position: labtest.Denver,
-	})
-	require.NoError(t, err)
-	require.NotNil(t, result.Verdict)
+	lab.Play(load.Prover{Tenant: sandbox.Tenant, Region: "US-CO", Subject: "alice", Kind: history.Honest, Position: labtest.Denver})
 	time.Sleep(2 * time.Second) // for the next note
 
 	require.True(t, lab.Injure(scenario.Kill, coordinator))

@@ -15,7 +15,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/load"
 	"regioncheck/lab/run/scenario"
 )
 
@@ -26,11 +25,20 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	tenant, admin := lab.As(lab.APIKeys[sandbox.Tenant]), lab.Admin()
-	challengeOf := func(result load.Result) string {
-		require.NotNil(t, result.Verdict, "the answers: %+v", result.Check.Answers)
-		return result.Verdict.Challenge
+	var saved string
+	// A stall of the machine has the fault made again with the check, so that a stall which the fault causes still fails the test.
+	checkAfter := func(fault func()) {
+		require.NoError(t, lab.Settled(func() error {
+			fault()
+			result, err := lab.Try(labtest.Honest(labtest.Denver))
+			if err != nil {
+				return err
+			}
+			saved = result.Verdict.Challenge
+			_, err = admin.Status(ctx)
+			return err
+		}))
 	}
-	check := func() string { return challengeOf(lab.Check(labtest.Denver)) }
 	read := func(challenge string) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			_, err := tenant.Verdict(ctx, challenge)
@@ -66,7 +74,7 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	// Reads keep a share of a core that normal work fills.
 	var core unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(parent, &core))
-	saved := challengeOf(lab.CheckForSetUp(labtest.Denver))
+	saved = lab.Check(labtest.Denver).Verdict.Challenge
 	busy, rest := context.WithCancel(ctx)
 	defer rest()
 	go func() {
@@ -79,12 +87,13 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	rest()
 
 	// A worker that gets no time at all holds up nothing but reads. A signal to stop is for its coordinator.
-	require.NoError(t, unix.Kill(worker, unix.SIGTERM))
-	require.NoError(t, unix.Kill(worker, unix.SIGSTOP))
-	go tenant.Verdict(ctx, saved) //nolint:errcheck // it only has to wait
-	saved = check()
-	_, err = admin.Status(ctx)
-	require.NoError(t, err)
+	checkAfter(func() {
+		require.NoError(t, unix.Kill(worker, unix.SIGCONT))
+		read(saved)
+		require.NoError(t, unix.Kill(worker, unix.SIGTERM))
+		require.NoError(t, unix.Kill(worker, unix.SIGSTOP))
+		go tenant.Verdict(ctx, saved) //nolint:errcheck // it only has to wait
+	})
 	key, err := admin.CreateAPIKey(ctx, api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeAudit}})
 	require.NoError(t, err)
 	_, err = admin.RevokeAPIKey(ctx, key.ID)
@@ -100,13 +109,16 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	require.Eventually(t, goneOrIn("T", worker), patience, tick) // Until one thread has taken the signal, the others still serve.
 	read(saved)
 	require.True(t, ended(worker)())
-	worker = lab.Processes(coordinator)[1]
 
 	// So is one that runs out of memory.
-	require.NoError(t, unix.Prlimit(worker, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
-	go tenant.PutRegion(ctx, "large", make([]byte, 16<<20), api.RegionOptions{}) //nolint:errcheck // it only has to take memory
-	require.Eventually(t, ended(worker), patience, tick)
-	read(check())
+	checkAfter(func() {
+		read(saved)
+		worker = lab.Processes(coordinator)[1]
+		require.NoError(t, unix.Prlimit(worker, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
+		go tenant.PutRegion(ctx, "large", make([]byte, 16<<20), api.RegionOptions{}) //nolint:errcheck // it only has to take memory
+		require.Eventually(t, ended(worker), patience, tick)
+	})
+	read(saved)
 	pids = lab.Processes(coordinator)
 	require.Equal(t, parent, pids[0])
 

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +21,6 @@ import (
 
 	"regioncheck/client"
 	"regioncheck/client/operator"
-	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster/sandbox"
@@ -32,8 +32,6 @@ const (
 	// costs 10 km and not 100.
 	Slow      = 10
 	startWait = 2 * time.Minute
-	// mostStalls is how often one check is asked for again.
-	mostStalls = 3
 )
 
 // Denver is deep inside the region US-CO, and Cheyenne 15 km outside it.
@@ -92,31 +90,37 @@ func (l *Lab) As(apiKey string) *client.Client {
 // Admin returns a client that uses the admin key.
 func (l *Lab) Admin() *operator.Client { return operator.For(l.As(l.AdminKey)) }
 
-// CheckForSetUp is Check for a test that only needs a verdict to go on with.
-//
-// A coordinator that its machine has stalled must refuse asks until it has heard the verifiers again. Only that refusal is repeated.
-func (l *Lab) CheckForSetUp(at geo.Point) load.Result {
-	l.tb.Helper()
-	result := l.Check(at)
-	for range mostStalls {
-		answers := result.Check.Answers
-		if result.Check.Challenge != "" || len(answers) != 1 || answers[0].Detail != roster.ErrGracePeriod.Error() {
-			break
-		}
-		time.Sleep(time.Duration(answers[0].RetryAfterMs) * time.Millisecond)
-		result = l.Check(at)
+// Honest is an honest, hinted check of US-CO for sandbox.Tenant.
+func Honest(at geo.Point) load.Prover {
+	return load.Prover{Tenant: sandbox.Tenant, Region: "US-CO", Subject: rand.Text(), Kind: history.Honest, Position: at, Hint: true}
+}
+
+// Try plays a check once. It returns an error if that gets no verdict.
+func (l *Lab) Try(prover load.Prover) (load.Result, error) {
+	result, err := l.Provers.One(l.tb.Context(), prover)
+	if err == nil && result.Verdict == nil {
+		err = fmt.Errorf("no verdict, and the answers were %+v", result.Check.Answers)
 	}
+	return result, err
+}
+
+// Play is a Settled check that must get a verdict.
+func (l *Lab) Play(prover load.Prover) (result load.Result) {
+	l.tb.Helper()
+	require.NoError(l.tb, l.Settled(func() (err error) {
+		result, err = l.Try(prover)
+		if result.Check.Challenge != "" {
+			require.NoError(l.tb, err, "a stall excuses only a refused ask")
+		}
+		return err
+	}))
 	return result
 }
 
-// Check plays one honest, hinted check of US-CO for sandbox.Tenant. l.Provers.One plays any other.
+// Check plays an Honest check.
 func (l *Lab) Check(at geo.Point) load.Result {
 	l.tb.Helper()
-	result, err := l.Provers.One(l.tb.Context(), load.Prover{
-		Tenant: sandbox.Tenant, Region: "US-CO", Subject: rand.Text(), Kind: history.Honest, Position: at, Hint: true,
-	})
-	require.NoError(l.tb, err)
-	return result
+	return l.Play(Honest(at))
 }
 
 // Env returns the variables that point the regioncheck command straight at the cluster, with an API key.

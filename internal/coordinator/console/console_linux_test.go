@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -42,14 +43,18 @@ func call(t *testing.T, as *client.Client, method, path string, body any) ([]byt
 func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 	lab := labtest.Start(t, sandbox.Config{Tenants: []string{sandbox.Tenant, "other", "third"}, Coordinators: 2})
 	var challenge string
+	owned := 0
 	for i := range 6 {
-		result, err := lab.Provers.One(t.Context(), load.Prover{Tenant: sandbox.Tenant, Region: "US-CO", Subject: markup + strconv.Itoa(i), Kind: history.Honest, Position: labtest.Denver})
-		require.NoError(t, err)
+		result := lab.Play(load.Prover{Tenant: sandbox.Tenant, Region: "US-CO", Subject: markup + strconv.Itoa(i), Kind: history.Honest, Position: labtest.Denver})
 		challenge = result.Verdict.Challenge
+		owned++
+		if result.Check.FirstLook != nil { // A check with no hint may look again, which saves a second verdict.
+			owned++
+		}
 	}
 	for i := range 5 {
 		asker := lab.As(lab.APIKeys["third"])
-		issued, err := asker.Challenge(t.Context(), api.Ask{
+		issued, err := lab.Challenge(asker, api.Ask{
 			Region: "US-CO", Subject: markup, Context: "wager-" + strconv.Itoa(i), SubjectKey: "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo",
 		})
 		require.NoError(t, err)
@@ -104,10 +109,10 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		require.NoError(t, lab.Await(ctx, func(context.Context) error {
-			if n, p99Ms := totalFor(monitor); n != 11 || p99Ms == 0 {
-				return errors.New("the verdicts are not all in the history")
+			if n, p99Ms := totalFor(monitor); n != owned+5 || p99Ms == 0 {
+				return fmt.Errorf("the history has %d of %d verdicts, with a p99 of %v ms", n, owned+5, p99Ms)
 			}
-			if n, _ := totalFor(own); n != 6 {
+			if n, _ := totalFor(own); n != owned {
 				return errors.New("the tenant does not see its own")
 			}
 			return nil
@@ -135,11 +140,9 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 	dir := t.TempDir()
 	run := func(t *testing.T, code int, args ...string) string {
 		t.Helper()
-		command := lab.Command(lab.Env(lab.APIKeys[sandbox.Tenant]), args...)
-		command.Dir = dir
-		out, _ := command.CombinedOutput()
-		require.Equal(t, code, command.ProcessState.ExitCode(), "%v\n%s", args, out)
-		return string(out)
+		ended := lab.Run(lab.Env(lab.APIKeys[sandbox.Tenant]), dir, args...)
+		require.Equal(t, code, ended.Code, "%v\n%s", args, ended)
+		return ended.String()
 	}
 	t.Run("audit finds a context", func(t *testing.T) {
 		third := lab.APIKeys["third"]
@@ -160,8 +163,7 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		assert.Regexp(t, `abq-1 +no challenge is issued: a single point of failure`, run(t, 0, "coverage", "US-CO", "--access=0.1ms", "--stretch=1.025"))
 		assert.FileExists(t, filepath.Join(dir, "US-CO-coverage.svg"))
 		assert.Contains(t, run(t, 3, "coverage", "US-CO", "--without", "abq-*", "--json"), `"not_surrounded": 1`)
-		_, err := admin.Drain(t.Context(), true, "abq-1")
-		require.NoError(t, err)
+		require.NoError(t, lab.Drain(true, "abq-1"))
 		assert.Contains(t, run(t, 3, "coverage", "US-CO"), "No challenge is issued for US-CO")
 		run(t, 1, "coverage", "US-CO", "--without", "albuquerque")
 		run(t, 1, "coverage", "US-ZZ")

@@ -32,6 +32,7 @@ var (
 )
 
 type book struct {
+	lab     *labtest.Lab
 	service *client.Client
 	gate    *evidence.Gate
 	network *link.Network
@@ -40,6 +41,7 @@ type book struct {
 // A player's key is at Position, and its device says Disguise. With no Kind it measures honestly.
 type player struct {
 	cheat.Cheater
+	lab     *labtest.Lab
 	session *evidence.Session
 	edit    func(*api.Ask)
 	last    *api.Verdict
@@ -47,7 +49,7 @@ type player struct {
 
 func (b *book) player(t *testing.T, subject string, at geo.Point, zonesByDevice bool) *player {
 	t.Helper()
-	p := &player{Cheater: cheat.Cheater{Region: "US-CO", Position: at, Disguise: at, Slow: labtest.Slow}, edit: func(*api.Ask) {}}
+	p := &player{Cheater: cheat.Cheater{Region: "US-CO", Position: at, Disguise: at, Slow: labtest.Slow}, lab: b.lab, edit: func(*api.Ask) {}}
 	key, rng := recordtest.NewSigner(t), rand.New(rand.NewPCG(57, 0))
 	measure := func(ctx context.Context, challenge *api.Challenge) (submission api.Submission, err error) {
 		if p.Kind == "" {
@@ -77,14 +79,21 @@ func (b *book) player(t *testing.T, subject string, at geo.Point, zonesByDevice 
 }
 
 // refusal makes a new check, and returns the doubt that stops the wager, if one does.
-func (p *player) refusal(t *testing.T) api.Doubt {
+func (p *player) refusal(t *testing.T) (doubt api.Doubt) {
 	t.Helper()
-	found, err := p.session.Recheck(t.Context(), "127.0.0.1", api.TriggerAction)
-	require.NoError(t, err)
-	if found.Result != evidence.Neither {
+	passed := false
+	p.lab.Unspoiled(func() {
+		if passed { // A stall excuses no pass.
+			return
+		}
+		found, err := p.session.Recheck(t.Context(), "127.0.0.1", api.TriggerAction)
+		require.NoError(t, err)
+		passed, doubt = found.Result != evidence.Neither, found.Doubt
+	})
+	if passed {
 		return ""
 	}
-	return found.Doubt
+	return doubt
 }
 
 // expiredForAStockLibrary is true of a verdict that no gate of release 0.5.1 takes.
@@ -101,7 +110,7 @@ func TestNoCheaterOfTheClaimsBesideTheOutcomePasses(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	service := lab.As(lab.APIKeys[sandbox.Tenant])
-	b := &book{service, &evidence.Gate{Keys: service.Keys, Lab: true}, network}
+	b := &book{lab, service, &evidence.Gate{Keys: service.Keys, Lab: true}, network}
 
 	t.Run("a jump", b.jump)
 	t.Run("a faked or kept position", b.fakedPosition)
