@@ -6,12 +6,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/coordinator/roster"
 )
 
 // stay starts the demo outside the checkout, and returns all that it prints and the folder that it works in.
@@ -41,20 +44,42 @@ func nodesIn(dir string) (n int) {
 	return n
 }
 
+// stalled matches a coordinator's answer to its own stall, and a verdict that lacks a stalled verifier's report and is no pass.
+var stalled = regexp.MustCompile(roster.ErrGracePeriod.Error() + `|INCONCLUSIVE in (?s:.*)\n[a-z]{3}-1 .*\b(paused|down)\b`)
+
+// paste runs each indented line, and returns what they print and their exit codes.
+func paste(t *testing.T, text string) string {
+	t.Helper()
+	const mostTries = 10
+	var exports, printed strings.Builder
+	_, noCurl := exec.LookPath("curl")
+	for line := range strings.Lines(text) {
+		if !strings.HasPrefix(line, "  ") || noCurl != nil && strings.Contains(line, "curl ") {
+			continue
+		}
+		run := func() string {
+			return succeed(t, exec.CommandContext(t.Context(), "sh", "-c", exports.String()+line+`echo " exit $?"`))
+		}
+		out := run()
+		for try := 1; try < mostTries && stalled.MatchString(out); try++ {
+			time.Sleep(time.Second)
+			out = run()
+		}
+		printed.WriteString(out)
+		if strings.HasPrefix(line, "  export ") {
+			exports.WriteString(line)
+		}
+	}
+	return printed.String()
+}
+
 func TestDemoAndItsCommands(t *testing.T) {
 	demo, printed, dir := stay(t)
 	assert.Regexp(t, `alice .* CONFIRMED .*\nbob .* INCONCLUSIVE +near_border +\d+ km of `, printed)
 	assert.Contains(t, printed, "The same signed token: true")
 
-	var script strings.Builder
-	_, noCurl := exec.LookPath("curl")
 	_, commands, _ := strings.Cut(printed, "In another terminal:")
-	for line := range strings.Lines(commands) {
-		if strings.HasPrefix(line, "  ") && (noCurl == nil || !strings.Contains(line, "curl ")) {
-			script.WriteString(line + `echo " exit $?"` + "\n")
-		}
-	}
-	pasted := succeed(t, exec.CommandContext(t.Context(), "sh", "-c", script.String()))
+	pasted := paste(t, commands)
 	assert.Contains(t, pasted, "CONFIRMED in US-CO")
 	assert.Equal(t, 1, strings.Count(pasted, " exit 3\n"), "only the check from Cheyenne says no")
 	assert.NotRegexp(t, ` exit [^03]|"code":`, pasted)

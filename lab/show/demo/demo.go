@@ -8,12 +8,15 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster/sandbox"
@@ -23,6 +26,8 @@ import (
 const (
 	region    = "US-CO"
 	startWait = time.Minute
+	// mostTries bounds the checks of one actor on a machine that keeps stalling.
+	mostTries = 10
 )
 
 // ErrWrong means that the cluster ran, and gave an answer that it should not have.
@@ -66,6 +71,8 @@ type demo struct {
 	out    *tabwriter.Writer
 	tenant *client.Client
 	wrong  []string
+	// returned has the token of every verdict so far.
+	returned []string
 }
 
 // Run starts a cluster, shows some checks, and stops and removes all that it made.
@@ -120,7 +127,7 @@ func (d *demo) show(ctx context.Context) error {
 	results := make([]load.Result, len(cast))
 	d.row("\nFive provers each claim to be in Colorado.\n\nSUBJECT\tWHO\tVERDICT\tREASON\tPROVEN TO BE WITHIN")
 	for i, a := range cast {
-		result, err := d.Provers.One(ctx, load.Prover{Tenant: sandbox.Tenant, Region: region, Subject: a.subject, Kind: a.kind, Position: a.at, Hint: true})
+		result, err := d.play(ctx, a)
 		if err != nil {
 			return err
 		}
@@ -133,6 +140,9 @@ func (d *demo) show(ctx context.Context) error {
 		results[i] = result
 	}
 	d.say("")
+	if again := len(d.returned) - len(cast); again > 0 {
+		d.say("Checks that were made again, since this machine stalled a verifier: %d.\n", again)
+	}
 	explained := map[api.Reason]bool{"": true}
 	for _, result := range results {
 		if reason := result.Verdict.Reason; !explained[reason] {
@@ -144,7 +154,30 @@ func (d *demo) show(ctx context.Context) error {
 	if err := d.resubmit(ctx, results[0]); err != nil {
 		return err
 	}
-	return d.showAudit(ctx, results)
+	return d.showAudit(ctx)
+}
+
+// play checks an actor, and does so again if the cluster says that a node stalled.
+func (d *demo) play(ctx context.Context, a actor) (load.Result, error) {
+	for try := 1; ; try++ {
+		result, err := d.Provers.One(ctx, load.Prover{Tenant: sandbox.Tenant, Region: region, Subject: a.subject, Kind: a.kind, Position: a.at, Hint: true})
+		if result.Verdict != nil {
+			d.returned = append(d.returned, result.Verdict.Token)
+		}
+		if err != nil || try == mostTries || !stalled(result) {
+			return result, err
+		}
+		if err := sleep.For(ctx, time.Second); err != nil {
+			return result, err
+		}
+	}
+}
+
+func stalled(result load.Result) bool {
+	if v := result.Verdict; v != nil {
+		return v.Outcome == api.Inconclusive && load.HasVoidReport(*v)
+	}
+	return slices.ContainsFunc(result.Check.Answers, func(a history.Answer) bool { return a.Detail == roster.ErrGracePeriod.Error() })
 }
 
 func orDash(text string) string {
@@ -191,15 +224,15 @@ func (d *demo) resubmit(ctx context.Context, first load.Result) error {
 	return nil
 }
 
-func (d *demo) showAudit(ctx context.Context, results []load.Result) error {
+func (d *demo) showAudit(ctx context.Context) error {
 	page, err := d.tenant.Audit(ctx, api.AuditQuery{})
 	if err != nil {
 		return err
 	}
-	d.expect(len(page.Verdicts) == len(results), "the audit log has %d verdicts", len(page.Verdicts))
+	d.expect(len(page.Verdicts) == len(d.returned), "the audit log has %d verdicts", len(page.Verdicts))
 	d.row("\nThe audit log, as a majority of replicas saved it.\n\nSEQ\tSAVED\tSUBJECT\tVERDICT\tCHALLENGE")
 	for i, v := range page.Verdicts {
-		d.expect(i >= len(results) || v.Token == results[i].Verdict.Token, "number %d of the audit log is not what was returned", v.Seq)
+		d.expect(i >= len(d.returned) || v.Token == d.returned[i], "number %d of the audit log is not what was returned", v.Seq)
 		d.row("%d\t%s\t%s\t%s\t%s", v.Seq, v.SavedAt.Format("15:04:05.000"), v.Subject, v.Outcome, v.Challenge)
 	}
 	return d.out.Flush()
