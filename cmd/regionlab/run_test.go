@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
@@ -77,6 +79,43 @@ func confirmedShare(checks []history.Check, fromMs float64) float64 {
 	return confirmed / provable
 }
 
+// shareApartFromStalls is a run's confirmedShare without the checks that got retry-later or INCONCLUSIVE while the machine
+// stalled, which is what the service promises then.
+func shareApartFromStalls(t *testing.T, dir string, stalls []labtest.Stall, fromMs float64) float64 {
+	t.Helper()
+	// A coordinator needs a moment after a stall to hear its verifiers again.
+	const settling = 100 * time.Millisecond
+	checks := readLines[history.Check](t, dir, "history.jsonl")
+	ofAll := confirmedShare(checks, fromMs)
+	require.GreaterOrEqual(t, ofAll, 0.1, "too few checks are left to judge by, after the stalls %v", stalls)
+	start := startOfLoad(checks, readLines[api.Verdict](t, dir, "audit.jsonl"))
+	left := slices.DeleteFunc(checks, func(c history.Check) bool {
+		last := cmp.Or(c.Verdict(), &c.Answers[len(c.Answers)-1])
+		return (last.Outcome == history.RetryLater || last.Outcome == history.Inconclusive) && slices.ContainsFunc(stalls, func(s labtest.Stall) bool {
+			return history.Ms(s.From.Sub(start)) <= last.GotMs && c.StartMs <= history.Ms(s.To.Add(settling).Sub(start))
+		})
+	})
+	share := confirmedShare(left, fromMs)
+	t.Logf("confirmed: %.3f of all, and %.3f apart from %d stalls of a core", ofAll, share, len(stalls))
+	return share
+}
+
+// startOfLoad is what a history's times count from, going by the verdict that came soonest after its save.
+func startOfLoad(checks []history.Check, audit []api.Verdict) (start time.Time) {
+	savedAt := map[string]time.Time{}
+	for _, v := range audit {
+		savedAt[v.Challenge] = v.SavedAt
+	}
+	for _, c := range checks {
+		if v := c.Verdict(); v != nil {
+			if at := savedAt[c.Challenge].Add(-time.Duration(v.GotMs) * time.Millisecond); at.After(start) {
+				start = at
+			}
+		}
+	}
+	return start
+}
+
 func faultsDone(t *testing.T, dir string) []string {
 	t.Helper()
 	var done []string
@@ -88,12 +127,14 @@ func faultsDone(t *testing.T, dir string) []string {
 
 func TestSmoke(t *testing.T) {
 	out := results(t)
-	summary := succeed(t, regionlab(t, "run", "../../scenarios/smoke.json", slowed, "--out", out, "--profile"))
+	run := regionlab(t, "run", "../../scenarios/smoke.json", slowed, "--out", out, "--profile")
+	var summary string
+	stalls := labtest.StallsDuring(t, func() { summary = succeed(t, run) })
 	assert.Regexp(t, `\nRESULT ok .* cheaters_confirmed=0 .*\n$`, summary)
 
 	checks := readLines[history.Check](t, out, "history.jsonl")
 	assert.InDelta(t, 2000, len(checks), 200)
-	assert.GreaterOrEqual(t, confirmedShare(checks, 0), 0.9)
+	assert.GreaterOrEqual(t, shareApartFromStalls(t, out, stalls, 0), 0.9)
 	audit := readLines[api.Verdict](t, out, "audit.jsonl")
 	require.Greater(t, len(audit), len(checks)*8/10)
 	assert.NotEmpty(t, audit[0].Token)
@@ -105,11 +146,12 @@ func TestSmoke(t *testing.T) {
 
 func TestShortFaults(t *testing.T) {
 	out := results(t)
-	succeed(t, regionlab(t, "run", "short-faults", slowed, "--out", out))
+	run := regionlab(t, "run", "short-faults", slowed, "--out", out)
+	stalls := labtest.StallsDuring(t, func() { succeed(t, run) })
 	assert.Subset(t, faultsDone(t, out), []string{
 		"wipe replica", "cut replica", "rewind replica", "kill coordinator", "cut coordinator", "pause cpr", "cut slc",
 	})
-	assert.GreaterOrEqual(t, confirmedShare(readLines[history.Check](t, out, "history.jsonl"), 14_000), 0.9, "service did not return")
+	assert.GreaterOrEqual(t, shareApartFromStalls(t, out, stalls, 14_000), 0.9, "service did not return")
 }
 
 // playOnHosts plays a scenario on loopback hosts with those roles, and returns the folder of its results.
