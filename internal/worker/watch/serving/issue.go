@@ -164,7 +164,7 @@ func (t *turn) shortened(err error) error {
 	if !refused {
 		return err
 	}
-	leftMs, answer := t.debt.endMs-t.nowMs, *problem
+	leftMs, answer := max(t.debt.endMs-t.nowMs, 1), *problem
 	switch {
 	case problem.Code == api.CodeNotDue:
 		answer.RetryAfterMs = api.SlotPoll(t.Interval()).Milliseconds()

@@ -3,12 +3,16 @@ package serving
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/worker/watch/excuse"
 )
 
@@ -31,6 +35,35 @@ func TestAFailureThatIsSavedLateExcusesOnlyItsOwnTime(t *testing.T) {
 		assert.True(t, covers(r.all(), refusedMs))
 		assert.False(t, covers(r.all(), servedMs))
 	}
+}
+
+// cuttable is a ledger whose reads hang once it is cut.
+type cuttable struct {
+	*catalogtest.Store
+	cut bool
+}
+
+func (c *cuttable) Changes(ctx context.Context, after uint64, wait time.Duration, skip ...string) (ledger.Changes, error) {
+	if c.cut {
+		<-ctx.Done()
+		return ledger.Changes{}, ctx.Err()
+	}
+	return c.Store.Changes(ctx, after, wait, skip...)
+}
+
+func TestACoordinatorThatCannotReadTheLedgerLeavesTimeForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 5)
+		store := &cuttable{Store: r.store}
+		r.one.Catalog = catalog.New(store)
+		r.pass(TickEvery)
+		r.untilMoment()
+		store.cut = true
+		began := time.Now()
+		_, err := r.one.ask(r.db)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		assert.Equal(t, time.Second, time.Since(began))
+	})
 }
 
 func TestAnAskThatWasHeldUpElsewhereGetsTheChallengeOfItsSlot(t *testing.T) {

@@ -120,15 +120,19 @@ type stoppage struct {
 	// refusing says that it began with refusals, and earlierMs is the length of all before it.
 	refusing  bool
 	earlierMs int64
+	// own says that this very server was refused in it.
+	own bool
 }
 
 // with adds an excuse that begins no earlier than any so far.
 func (d downtime) with(e excuse.Excuse) downtime {
+	own := e.Kind == excuse.Refusing && e.Stamp != ""
 	if last := len(d) - 1; last >= 0 && e.FromMs <= d[last].toMs {
 		d[last].toMs = max(d[last].toMs, e.ToMs)
+		d[last].own = d[last].own || own
 		return d
 	}
-	return append(d, stoppage{e.FromMs, e.ToMs, e.Kind != excuse.Down, d.before(e.FromMs)})
+	return append(d, stoppage{e.FromMs, e.ToMs, e.Kind != excuse.Down, d.before(e.FromMs), own})
 }
 
 // since leaves out those that ended before a time.

@@ -153,7 +153,17 @@ func (p *Pace) silentAfterMs(down downtime) int64 {
 		pauseMs = ReturnsMs
 	}
 	latestMs := down.after(fromMs, ProofLasts*max(p.IntervalMs, pauseMs))
-	return max(patientMs, down.unbroken(fromMs+p.IntervalMs, pauseMs, latestMs))
+	lastMs := max(patientMs, down.unbroken(fromMs+p.IntervalMs, pauseMs, latestMs))
+	// A server that is refused a slot's challenge may not be offered the next for an interval.
+	for _, o := range down.since(fromMs) {
+		if o.fromMs > lastMs {
+			break
+		}
+		if o.own {
+			lastMs = max(lastMs, down.after(o.toMs, p.IntervalMs))
+		}
+	}
+	return lastMs
 }
 
 func (p *Pace) silent(nowMs int64, down downtime) bool {
