@@ -13,3 +13,5 @@
 **Cost.** A verdict with `travel` has one more byte, or 49 with `timed_in`.
 
 **Test.** `TestAPositionThatTimingDoesNotBearOutIsNoOrigin` and `TestAFakedDeviceDoesNotStandInForEarlierTiming`.
+
+**A bug of the fix,** found by a tester (a model). A device just beyond the earlier circle was dropped as contradicted, so a second try cleared a jump (`TestASecondTryClearsNoDoubtBesideEarlierTiming`).

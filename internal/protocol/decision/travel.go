@@ -59,8 +59,8 @@ func keepTighterTiming(later, earlier *api.Origin) {
 
 // withoutFalseDevice drops a device that its own check's timing does not bear out, which release 0.6.0 may have kept.
 func withoutFalseDevice(from api.Origin) api.Origin {
-	if from.Device != nil && !bearsOut(from.Within, from.Device) {
-		return api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt, Within: from.Within, TimedIn: from.TimedIn}
+	if from.Device != nil && from.TimedIn == "" && !bearsOut(from.Within, from.Device) {
+		return api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt, Within: from.Within}
 	}
 	return from
 }

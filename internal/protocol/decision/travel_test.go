@@ -40,6 +40,7 @@ func doubtsOf(steps ...step) (doubts []api.Doubt) {
 		}
 		s.Decision, s.Doubt = decision.Of(&s.Finding, decision.Limits{NearKm: 5000}, s.Device)
 		previous = &api.Claims{Finding: s.Finding, IssuedAt: s.at}
+		previous.Challenge = "a check"
 		doubts = append(doubts, s.Doubt)
 	}
 	return doubts
@@ -166,4 +167,14 @@ func TestANewDateClearsNoDoubt(t *testing.T) {
 			doubtsOf(dated(0, 0, 0), dated(0, 20, 0), dated(1, 20, ageSeconds)), ageSeconds)
 	}
 	assert.Equal(t, []api.Doubt{"", ""}, doubtsOf(dated(0, 0, 110), dated(1, 20, 0)), "an origin that was cached allows more time")
+}
+
+func TestASecondTryClearsNoDoubtBesideEarlierTiming(t *testing.T) {
+	assert.Equal(t, []api.Doubt{api.DoubtNoDevice, "", api.DoubtImpossibleTravel, api.DoubtImpossibleTravel},
+		doubtsOf(proves(0, denver).withoutDevice(), north(1, 34, 0.02), north(2, -20, 0.02), north(3, -20, 0.02)))
+}
+
+func (s step) withoutDevice() step {
+	s.Device = nil
+	return s
 }
