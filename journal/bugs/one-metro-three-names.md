@@ -12,3 +12,8 @@ That leaves out verifiers on loopback addresses. A trial on one machine must lis
 **Cost.** A fleet that had three metros only by their names gets `no_coverage` after `upgrade finish`.
 
 **Test.** `TestNearbyMetrosThatShareAWordAreOne` and `TestSuburbsAreOneMetroWhateverTheirNames`.
+
+**A bug of the fix,** found by a tester (a model). A verifier that was added between two metros made them one, and every ask got `no_coverage`. Names are now joined by position only if each adjoins all the others (`TestATownBetweenTwoMetrosDoesNotMakeThemOne`).
+
+**Open.** Metros that meet in one town but are over 80 km across together still count apart (`TestKnownWideMetrosThatMeetInOneTownCountApart`). The planner draws such metros around New York, and joining them would leave regions uncovered.
+What is left to try is a new rule of the judge that counts metros by the positions of the reports, which the picker and the planner would have to follow.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -71,15 +72,41 @@ func (b metroBook) joinNearby(verifiers []api.NodeSpec) {
 		}
 	}
 	// In the order of latitude, a metro need be compared only with the next few.
-	metros := slices.SortedFunc(maps.Values(byName), func(m, other *namedMetro) int { return cmp.Compare(m.kmNorth(), other.kmNorth()) })
+	metros := slices.SortedFunc(maps.Values(byName), func(m, other *namedMetro) int {
+		return cmp.Or(cmp.Compare(m.kmNorth(), other.kmNorth()), cmp.Compare(m.name, other.name))
+	})
+	var neighbours [][2]*namedMetro
 	for i, m := range metros {
 		for _, other := range metros[i+1:] {
 			if other.kmNorth()-m.kmNorth() > metroKm {
 				break
 			}
-			if fitInOneMetro(m.positions, other.positions) && (m.sharesAWord(other) || m.adjoins(other)) {
+			if m.sharesAWord(other) && fitInOneMetro(m.positions, other.positions) {
 				b.join(b.Of(m.name), b.Of(other.name))
+			} else if m.adjoins(other) {
+				neighbours = append(neighbours, [2]*namedMetro{m, other})
 			}
+		}
+	}
+	b.joinSuburbs(metros, neighbours)
+}
+
+// joinSuburbs joins the nearest neighbours first, and only if all their names adjoin each other. Otherwise a new verifier
+// between two metros would make them one, and could leave a region with too few.
+func (b metroBook) joinSuburbs(metros []*namedMetro, neighbours [][2]*namedMetro) {
+	parts := map[string][]*namedMetro{}
+	for _, m := range metros {
+		parts[b.Of(m.name)] = append(parts[b.Of(m.name)], m)
+	}
+	slices.SortStableFunc(neighbours, func(p, q [2]*namedMetro) int { return cmp.Compare(p[0].gapKm(p[1]), q[0].gapKm(q[1])) })
+	for _, pair := range neighbours {
+		one, other := b.Of(pair[0].name), b.Of(pair[1].name)
+		apart := func(m *namedMetro) bool {
+			return slices.ContainsFunc(parts[other], func(o *namedMetro) bool { return !m.adjoins(o) })
+		}
+		if one != other && !slices.ContainsFunc(parts[one], apart) {
+			b.join(one, other)
+			parts[min(one, other)] = slices.Concat(parts[one], parts[other])
 		}
 	}
 }
@@ -91,24 +118,39 @@ func wordsOf(name string) (keys []string) {
 	return keys
 }
 
-func (m *namedMetro) kmNorth() float64 { return m.positions[0].Lat * geo.KmPerDegree }
+func (m *namedMetro) kmNorth() float64 {
+	return slices.MinFunc(m.positions, func(p, q geo.Point) int { return cmp.Compare(p.Lat, q.Lat) }).Lat * geo.KmPerDegree
+}
 
 func (m *namedMetro) sharesAWord(other *namedMetro) bool {
 	return slices.ContainsFunc(m.words, func(word string) bool { return slices.Contains(other.words, word) })
 }
 
 func (m *namedMetro) adjoins(other *namedMetro) bool {
-	return anyPair(m.sited, other.sited, func(km float64) bool { return km <= suburbKm })
+	return m.gapKm(other) <= suburbKm && fitInOneMetro(m.positions, other.positions)
+}
+
+// gapKm is in whole kilometres, so that every processor puts neighbours in the same order.
+func (m *namedMetro) gapKm(other *namedMetro) float64 {
+	least, _ := kmBetween(m.sited, other.sited)
+	return math.Round(least)
 }
 
 func fitInOneMetro(some, others []geo.Point) bool {
-	return !anyPair(some, others, func(km float64) bool { return km > metroKm })
+	_, most := kmBetween(some, others)
+	return most <= metroKm
 }
 
-func anyPair(some, others []geo.Point, apart func(km float64) bool) bool {
-	return slices.ContainsFunc(some, func(p geo.Point) bool {
-		return slices.ContainsFunc(others, func(q geo.Point) bool { return apart(geo.DistanceKm(p, q)) })
-	})
+func kmBetween(some, others []geo.Point) (least, most float64) {
+	least = math.Inf(1)
+	for _, p := range some {
+		for _, q := range others {
+			km := geo.DistanceKm(p, q)
+			least = min(least, km)
+			most = max(most, km)
+		}
+	}
+	return least, most
 }
 
 func (b metroBook) join(one, other string) {

@@ -77,3 +77,7 @@ func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
 	book.joinNearby([]api.NodeSpec{{Metro: "A", Address: "127.0.7.21:7402"}, {Metro: "B", Address: "localhost:7402"}, {Metro: "C", Address: "[::1]:7402"}})
 	require.Empty(t, book.joined)
 }
+
+func TestATownBetweenTwoMetrosDoesNotMakeThemOne(t *testing.T) {
+	require.Equal(t, []string{"Boulder", "Denver"}, listedMetros(t, version.V3, map[string]float64{"Denver": 0, "Broomfield": 18, "Boulder": 30}))
+}
