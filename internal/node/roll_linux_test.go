@@ -123,6 +123,17 @@ func TestTheDrainOfARollThatIsKilledEndsByItself(t *testing.T) {
 	})
 }
 
+func TestARollRestartsNoVerifierWhoseDrainHasEnded(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c, over := start(t, 1, 1, 5), make(chan error)
+		walk := c.walk(func(string) error { return errors.New("it must not be restarted") })
+		go func() { over <- walk.Roll(t.Context(), roll.Wave{Verifiers: []string{"v1"}}) }()
+		time.Sleep(api.ChallengeLife / 2)
+		c.must("verifiers", "undrain", "v1")
+		assert.ErrorContains(t, <-over, "v1 is no longer drained")
+	})
+}
+
 func TestWaitingForASpare(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		c := start(t, 1, 1, 4)

@@ -12,3 +12,5 @@ So a roll also no longer undoes a drain that somebody made during the wave, whic
 **Cost.** A verifier that a killed roll left down is reported as down once the lease ends.
 
 **Tests.** `TestTheDrainOfARollThatIsKilledEndsByItself` and `TestADrainDuringAWaveOutlastsTheRoll` in `internal/node`.
+
+**A bug of the fix,** found by a tester (a model). A roll that was suspended beyond its lease restarted a verifier in service. It now looks first (`TestARollRestartsNoVerifierWhoseDrainHasEnded`).

@@ -189,6 +189,11 @@ func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) e
 			return err
 		}
 		s.runs.note(before)
+		for _, name := range s.Verifiers {
+			if !slices.Contains(before.Draining(), name) {
+				return fmt.Errorf("%s is no longer drained: somebody undrained it, or this command was suspended for too long", name)
+			}
+		}
 	}
 	for _, name := range wave.Verifiers {
 		if !slices.ContainsFunc(shares, func(s share) bool { return s.runs[name] != "" }) {
