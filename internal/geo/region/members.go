@@ -89,6 +89,11 @@ func (o *object) checkWhole() error {
 	if sign := o.signOfMore(); sign != "" {
 		return fmt.Errorf("the file is only part of a download, as its %s shows: fetch the rest, as ogr2ogr does from the server's URL, or ask for fewer features", sign)
 	}
+	// A page that has a next one is full, and servers' pages have round sizes.
+	odd, n := o.oddMember(), len(o.Features)
+	if odd != "" && n > 0 && (n%10 == 0 || n%25 == 0) && !year.MatchString(typed(o.otherMembers()[odd])) {
+		return fmt.Errorf("the file has exactly %d features and the unknown member %.40q, so it may be only part of a download: if it is whole, remove that member", n, odd)
+	}
 	return nil
 }
 
@@ -129,10 +134,6 @@ func (o *object) signOfMore() string {
 		if !totalKnown && slices.Contains([]string{"next", "prev", "previous"}, link.Rel) {
 			return fmt.Sprintf("link to a %s page", link.Rel)
 		}
-	}
-	// A page that has a next one is full, and servers' pages have round sizes.
-	if odd, n := o.oddMember(), len(o.Features); odd != "" && !totalKnown && n > 0 && (n%10 == 0 || n%25 == 0) {
-		return fmt.Sprintf("unknown member %.40q, with exactly %d features,", odd, n)
 	}
 	return ""
 }

@@ -3,7 +3,6 @@ package region
 import (
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -32,15 +31,13 @@ func showsRing(text []byte) bool {
 	return ringLike.Match(text) || slices.ContainsFunc(listsInARow.FindAllString(string(text), -1), mayBeRing)
 }
 
-// mayBeRing tells lists of positions from a table, such as of years and populations. A ring begins with degrees, or else is closed.
+var year = regexp.MustCompile(`^(1[5-9]|20)\d\d$`)
+
+// mayBeRing tells lists of positions, in any unit, from a table by years.
 func mayBeRing(lists string) bool {
-	const mostDegrees = 360
-	first := anyNumber.FindAllString(lists, 2)
-	last := anyNumber.FindAllString(lists[strings.LastIndex(lists, "["):], 2)
-	return slices.Equal(first, last) || !slices.ContainsFunc(first, func(text string) bool {
-		number, _ := strconv.ParseFloat(text, 64)
-		return number > mostDegrees
-	})
+	first := anyNumber.FindString(lists)
+	last := anyNumber.FindString(lists[strings.LastIndex(lists, "[")+1:])
+	return first == last || !year.MatchString(first) || !year.MatchString(last)
 }
 
 // showsClosedRun finds a ring in a notation of its own, by four or more pairs of numbers that end as they began.

@@ -168,7 +168,7 @@ func TestARingAmongPropertiesOrInADescriptionIsRefused(t *testing.T) {
 
 func TestATableAmongThePropertiesIsNoRing(t *testing.T) {
 	mustParse(t, featureOf(`{"census":[[2000,4301261],[2010,5029196],[2020,5773714]]}`, polygonOf(square)))
-	_, err := Parse([]byte(featureOf(`{"less":[[5000,43000],[5100,43000],[5100,44000],[5000,43000]]}`, polygonOf(square))), Options{})
+	_, err := Parse([]byte(featureOf(`{"less":[[500000,4300000],[510000,4300000],[510000,4400000]]}`, polygonOf(square))), Options{})
 	assert.ErrorContains(t, err, "part of")
 }
 
@@ -188,6 +188,7 @@ func TestAFullPageThatSaysSoInAnotherLanguageIsRefused(t *testing.T) {
 		return `{"hay_mas":true,` + collectionOf(slices.Repeat([]string{featureOf(`{}`, polygonOf(square))}, n)...)[1:]
 	}
 	_, err := Parse([]byte(page(10)), Options{})
-	assert.ErrorContains(t, err, "only part of a download")
+	assert.ErrorContains(t, err, "only part of a download: if it is whole, remove that member")
+	mustParse(t, strings.Replace(page(50), `"hay_mas":true`, `"vintage":2020`, 1))
 	mustParse(t, page(1))
 }
