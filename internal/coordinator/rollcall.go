@@ -189,8 +189,22 @@ func (c *Coordinator) applyRoll(p *pending, news *roster.Attendance) (voided boo
 		voided = voided || w.Health != ""
 		unheard = unheard || w.Health == api.DiscardDown
 	}
+	if mostLostTime(rec.Measurements) {
+		return voided, web.Unavailable(roster.ErrClocks.Error())
+	}
 	if unheard {
 		err = c.mayBlame(rec, wasReady)
 	}
 	return voided, err
+}
+
+// mostLostTime reports whether most picks' clocks have lost on this coordinator's, which may then be the one at fault.
+func mostLostTime(picks []record.Measurement) bool {
+	lost := 0
+	for i := range picks {
+		if picks[i].Health == api.DiscardClockJumped {
+			lost++
+		}
+	}
+	return 2*lost > len(picks)
 }

@@ -56,6 +56,18 @@ func TestAReportCountsOnlyIfItsVerifierAnswersAfterTheSubmission(t *testing.T) {
 	}
 }
 
+func TestACoordinatorOnWhichMostClocksLoseLeavesTheVerdictToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission := r.measure()
+		for _, v := range r.roster.verifiers {
+			v.health = api.DiscardClockJumped
+		}
+		r.requireUnavailable(submission)
+		require.Zero(t, r.ledger.proposals.Load())
+	})
+}
+
 func TestASlowRollCallUsesUpOnlyItsOwnSubmissionsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)

@@ -57,3 +57,13 @@ func TestAnAnswerTellsOfStallsAndOfWhenTheExchangeBegan(t *testing.T) {
 	r.engine.checkTick = func(s *beat.Status) { s.StalledUntil = time.Hour }
 	require.Equal(t, time.Hour, ask(second).StalledUntil, "a coarse clock")
 }
+
+func TestATimedAnswerHasTheClockFromAfterItsCall(t *testing.T) {
+	r := newRig(t)
+	r.Pass(time.Second)
+	before := r.Clock().After
+	answer, _ := r.rollCall(r.account.rollKey, wire.RollPacket{Kind: wire.KindRollCall, Timed: true})
+	require.True(t, answer.Timed)
+	require.GreaterOrEqual(t, answer.Clock, before)
+	require.LessOrEqual(t, answer.Clock, r.Clock().After)
+}

@@ -13,8 +13,8 @@
 
 **Still open:** [a smaller loss, by both of a machine's clocks](loss-within-a-round-trip.md).
 
-**Cost.** A roll call has 8 more bytes each way. While a time daemon speeds up a verifier's wall clock, its round trips are longer by that share. A coordinator whose own clock turns fast discards honest reports until it steps aside.
+**Cost.** A roll call has 8 more bytes each way. While a time daemon speeds up a verifier's wall clock, its round trips are longer by that share. A coordinator whose own clock turns fast answers retry-later if most of a check's verifiers seem to lose. Otherwise it discards some honest reports until it steps aside.
 
-**The detector by heartbeats stays.** A proof needs a loss of more than a round trip, so it cannot find 0.3% within 30 s on a long route.
+**The detector by heartbeats stays.** A proof needs a loss of more than a round trip, so it cannot find 0.3% within 30 s on a long route. Without it, four of the tests of slow clocks fail.
 
 **Tests.** `TestASlowCounterShortensNoTripWhileTheWallClockIsTrue` in `internal/verifier`, and `TestALossThatTheRollCallShowsVoidsTheReport` in `internal/coordinator/roster`.

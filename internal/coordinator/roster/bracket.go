@@ -33,7 +33,7 @@ type bracket struct {
 	since      time.Duration
 	ceiling    sample        // the upper bound on the lag that is tightest now
 	answeredAt time.Duration // when a lower bound was last compared with it
-	suspect    bool          // the last beat lagged by so much that a call may bring a proof
+	suspect    bool          // the last beat lagged by so much that a call may show a loss
 
 	proofs      [proofsToBlame]time.Duration // the newest is first, and 0 is none
 	losing      bool
@@ -56,7 +56,7 @@ func (b *bracket) hear(at, clock, trip, usualTrip time.Duration) (lost bool) {
 		return false
 	}
 	excess := beat.lag - b.ceiling.lag - time.Duration(fairLoss*float64(at-b.ceiling.at))
-	b.suspect = excess-lossSlack > usualTrip
+	b.suspect = excess-readingSlack > usualTrip
 	switch {
 	case excess <= 0:
 		b.ceiling = beat

@@ -57,3 +57,14 @@ func TestAnOvertakenAnswerShowsNoLoss(t *testing.T) {
 	require.False(t, b.hear(time.Minute, 2*time.Second, ms, ms))
 	require.False(t, b.hear(time.Minute+ms, time.Second, 3*ms, ms), "the coordinator's clocks stood still between the two")
 }
+
+func TestWaitingToSubmitHidesNoLoss(t *testing.T) {
+	for wait := range 8 {
+		r := newRig(t, 5)
+		r.run(time.Minute + time.Duration(wait)*500*ms)
+		lease := r.lease(r.fleet[0])
+		r.fleet[0].born += 3 * ms
+		r.run(10 * time.Second)
+		require.Equal(t, api.DiscardClockJumped, r.fleet[0].since(lease), wait)
+	}
+}

@@ -4,6 +4,7 @@ package roster
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,4 +14,14 @@ import (
 func TestKnownALossWithinTheCoordinatorsRoundTripCounts(t *testing.T) {
 	held := afterLoss(t, 7*ms, 40*ms, true)
 	knowntest.Fails(t, "loss-within-a-round-trip", func(t require.TestingT) { require.NotEmpty(t, held) })
+}
+
+func TestKnownClocksThatAreSlowWithTheCoordinatorsAreNotFound(t *testing.T) {
+	w := newWorld(t, 5, 2*ms)
+	w.fast = -0.07
+	for _, m := range w.machines[:4] {
+		m.slow = 0.07
+	}
+	w.blameNobody(2 * time.Minute)
+	knowntest.Fails(t, "loss-within-a-round-trip", func(t require.TestingT) { require.False(t, w.countsASlowClock()) })
 }
