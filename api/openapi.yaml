@@ -669,6 +669,7 @@ paths:
       parameters:
         - {name: from, in: query, schema: {type: string, format: date}, description: 'The first day, in UTC.'}
         - {name: to, in: query, schema: {type: string, format: date}, description: The day after the last.}
+        - {name: doubts, in: query, schema: {type: boolean}, description: 'Answer even if the counts may be wrong. Without it, that gets `conflict`.'}
         - $ref: '#/components/parameters/tenant'
       responses:
         '200':
@@ -3993,7 +3994,21 @@ components:
       required: [days, complete]
       properties:
         days: {type: array, items: {$ref: '#/components/schemas/DayUsage'}, description: In order. A day with no verdict is left out.}
-        complete: {type: boolean, description: 'Every verdict that was returned before the request is counted. If not, ask again.'}
+        complete: {type: boolean, description: 'Every verdict that was returned before the request is counted, and nothing puts its day in doubt.'}
+        more: {type: boolean, description: 'Verdicts are still being counted, so ask again.'}
+        doubts: {type: array, items: {$ref: '#/components/schemas/UsageDoubt'}}
+    UsageDoubt:
+      description: Why the counts of some days may be wrong.
+      type: object
+      required: [cause, last_day]
+      properties:
+        cause: {$ref: '#/components/schemas/UsageCause'}
+        first_day: {type: string, format: date, description: Left out if it is not known.}
+        last_day: {type: string, format: date}
+    UsageCause:
+      description: 'Verdicts expired before they were counted, cannot be read from the archive, or were dated by wrong clocks.'
+      type: string
+      enum: [expired, unreadable, misdated]
     DayUsage:
       type: object
       required: [day, outcomes]

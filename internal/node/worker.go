@@ -165,6 +165,7 @@ func (w *worker) routes(p *parts) (*web.Router, []func(context.Context)) {
 	console.Mount(router, console.Config{Ledger: p.ledger, Catalog: p.catalog})
 	counts := &usage.Service{Ledger: p.ledger, Catalog: p.catalog, Log: w.Log}
 	counts.Mount(router)
+	removals.Count = counts.CountUpTo
 	ready := func() bool { return w.latest.Load().Ready && p.catalog.Fresh() }
 	return router, []func(context.Context){removals.Run, counts.Run, func(ctx context.Context) { servers.Run(ctx, ready) }}
 }

@@ -55,7 +55,9 @@ type Service struct {
 	WatchedSince func(ctx context.Context, tx *catalog.Tx, tenant, subject string, since time.Time) (bool, error)
 	// Erased returns the name of a watched server that is back in the catalog after an erasure, if any.
 	Erased func(ctx context.Context, tx *catalog.Tx, erasure *ledger.Removal) (string, error)
-	Log    *slog.Logger
+	// Count, if set, returns once a tenant's verdicts up to a number are in its usage. None expires before that.
+	Count func(ctx context.Context, tenant string, upTo uint64) error
+	Log   *slog.Logger
 }
 
 // Mount adds the routes.

@@ -113,6 +113,11 @@ func (s *Service) expire(ctx context.Context, name string, due func(*catalog.Sna
 		}
 		b.last = ledger.Saved{Seq: head.Expired, Chain: head.ExpiredChain}
 	}
+	if s.Count != nil {
+		if err := s.Count(ctx, name, b.last.Seq); err != nil {
+			return err
+		}
+	}
 	expiry := ledger.Removal{
 		ID: before.Format(time.DateOnly), Tenant: name, After: head.Expired, UpTo: b.last.Seq, Chain: b.last.Chain, KeptFromMs: b.keptFromMs, AtMs: s.Ledger.NowMs(),
 		MadeIn: head.History(),

@@ -303,3 +303,18 @@ func TestNothingExpiresEarlyWhenEveryClockIsAhead(t *testing.T) {
 		require.Equal(t, on(c.want).Truncate(day), cutOffIn(tenants.Snapshot(), "north", on(c.today)), name)
 	}
 }
+
+func TestNoVerdictExpiresBeforeItIsCounted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	saved := r.save(t, "alice")
+	due := dueAt(time.UnixMilli(saved.TimeMs).Add(5 * day))
+	r.service.Count = func(_ context.Context, _ string, upTo uint64) error {
+		require.Equal(t, saved.Seq, upTo)
+		return context.DeadlineExceeded
+	}
+	require.ErrorIs(t, r.service.expire(t.Context(), "north", due), context.DeadlineExceeded)
+	head, err := r.service.Ledger.Head(t.Context(), "north")
+	require.NoError(t, err)
+	require.Zero(t, head.Expired)
+}

@@ -4,6 +4,8 @@
 // include, and only if that number is still the one that was begun from. So each verdict counts exactly once, whichever
 // coordinators count at once or crash, and a restore takes the counts back with the log.
 // They outlast the verdicts' retention, and name no subject.
+//
+// Verdicts that could not be counted are recorded as skips. No period that they or wrong clocks may touch is called complete.
 package usage
 
 import (
@@ -11,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -18,7 +21,6 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/protocol/redaction"
 )
 
 const (
@@ -43,6 +45,7 @@ var errOvertaken = errors.New("another coordinator has counted these verdicts")
 
 // Ledger is the part of the ledger that is read.
 type Ledger interface {
+	Head(ctx context.Context, tenant string) (ledger.Head, error)
 	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
 }
 
@@ -58,28 +61,54 @@ func (s *Service) Mount(router *web.Router) {
 	router.ForTenant("GET /v1/usage", api.ScopeAudit, s.usage)
 }
 
+// A period has the days from one until before another.
+type period struct{ from, to string }
+
+func dayOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.DateOnly) }
+
 func (s *Service) usage(r *web.Request) (any, error) {
-	bounds := map[string]string{"from": "", "to": ledger.LastKey}
-	for name := range bounds {
-		if !r.URL.Query().Has(name) {
+	query, wanted := r.URL.Query(), period{to: ledger.LastKey}
+	for name, bound := range map[string]*string{"from": &wanted.from, "to": &wanted.to} {
+		if !query.Has(name) {
 			continue
 		}
-		bounds[name] = r.URL.Query().Get(name)
-		if _, err := time.Parse(time.DateOnly, bounds[name]); err != nil {
+		*bound = query.Get(name)
+		if _, err := time.Parse(time.DateOnly, *bound); err != nil {
 			return nil, api.Refuse(api.CodeBadRequest, "%s must be a date such as 2027-01-31", name)
 		}
 	}
-	var answer api.Usage
-	var err error
-	answer.Complete, err = s.step(r.Context(), r.Tenant)
+	if !slices.Contains([]string{"", "true", "false"}, query.Get("doubts")) {
+		return nil, api.Refuse(api.CodeBadRequest, "doubts is true or false")
+	}
+	answer, err := s.usageIn(r.Context(), r.Tenant, wanted)
+	// A caller that knows of no doubts would ask again for ever.
+	if err == nil && !answer.More && !answer.Complete && query.Get("doubts") != "true" {
+		return nil, api.Refuse(api.CodeConflict, "%v: ask with doubts=true for the counts that there are", answer.Doubts[0])
+	}
+	return answer, err
+}
+
+func (s *Service) usageIn(ctx context.Context, tenant string, p period) (*api.Usage, error) {
+	done, err := s.step(ctx, tenant)
 	if err != nil && !errors.Is(err, errOvertaken) {
 		return nil, err
 	}
-	prefix := r.Tenant + "/"
-	err = days.Each(r.Context(), s.Catalog, prefix+bounds["from"], prefix+bounds["to"], func(id string, counts *outcomes) {
-		answer.Days = append(answer.Days, api.DayUsage{Day: id[len(prefix):], Outcomes: *counts})
+	doubts, err := s.doubtsOf(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	counted, err := s.daysOf(ctx, tenant)
+	counted = slices.DeleteFunc(counted, func(d api.DayUsage) bool { return d.Day < p.from || d.Day >= p.to })
+	doubts = slices.DeleteFunc(doubts, func(d api.UsageDoubt) bool { return d.LastDay < p.from || d.FirstDay >= p.to })
+	return &api.Usage{Days: counted, Complete: done && len(doubts) == 0, More: !done, Doubts: doubts}, err
+}
+
+func (s *Service) daysOf(ctx context.Context, tenant string) (all []api.DayUsage, _ error) {
+	prefix := tenant + "/"
+	err := days.Each(ctx, s.Catalog, prefix, prefix+ledger.LastKey, func(id string, counts *outcomes) {
+		all = append(all, api.DayUsage{Day: id[len(prefix):], Outcomes: *counts})
 	})
-	return answer, err
+	return all, err
 }
 
 // Run keeps every tenant's counts recent, until ctx ends.
@@ -91,9 +120,9 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		// Tenants take turns, and the round ends on time, so that a long history holds up no other.
 		for end := time.Now().Add(countEvery); len(behind) > 0 && ctx.Err() == nil; behind = behind[1:] {
-			complete, err := s.step(ctx, behind[0])
+			done, err := s.step(ctx, behind[0])
 			switch {
-			case complete || errors.Is(err, errOvertaken) || ctx.Err() != nil:
+			case done || errors.Is(err, errOvertaken) || ctx.Err() != nil:
 			case err != nil:
 				s.Log.Warn("cannot count verdicts", "tenant", behind[0], "error", err)
 			case sleep.For(ctx, restAfterStep) == nil && time.Now().Before(end):
@@ -101,43 +130,6 @@ func (s *Service) Run(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// step counts the tenant's next verdicts, and reports whether those were the last.
-func (s *Service) step(ctx context.Context, tenant string) (complete bool, _ error) {
-	from, _, err := cursors.Get(ctx, s.Catalog, tenant)
-	if err != nil {
-		return false, err
-	}
-	counted := map[string]outcomes{}
-	page := ledger.Page{Next: from, More: true}
-	for began := time.Now(); page.More && time.Since(began) < stepTime; {
-		if page, err = s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: page.Next}); err != nil {
-			return false, err
-		}
-		for _, saved := range page.Saved {
-			id := tenant + "/" + time.UnixMilli(saved.TimeMs).UTC().Format(time.DateOnly)
-			if counted[id] == nil {
-				counted[id] = outcomes{}
-			}
-			counted[id][redaction.Of(saved.Body).Outcome]++
-		}
-	}
-	if len(counted) == 0 && !page.More {
-		return true, nil
-	}
-	err = s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		if cursor, _ := cursors.Read(tx, tenant); cursor != from {
-			return errOvertaken
-		}
-		cursors.Put(tx, tenant, page.Next)
-		for id, more := range counted {
-			earlier, _ := days.Read(tx, id)
-			days.Put(tx, id, sum(earlier, more))
-		}
-		return nil
-	})
-	return err == nil && !page.More, err
 }
 
 func sum(parts ...outcomes) outcomes {
