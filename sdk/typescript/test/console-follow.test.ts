@@ -98,6 +98,58 @@ for (const [engine, browser] of Object.entries(browsers)) {
     assert.equal(await runs(page), "1120-1071;");
   });
 
+  test(`${engine}: a reader of older rows is told of newer ones`, async (t) => {
+    const log = new Log();
+    const page = await openList(t, log);
+    const notice = page.getByRole("button", { name: "Newer verdicts are above" });
+    await linkOf(page, 151).focus();
+    await arrive(page, log, 3);
+    await notice.waitFor();
+    await picture(page, `newer-${engine}`);
+    await notice.click();
+    await notice.waitFor({ state: "hidden" });
+    assert.ok((await topOf(page, 203)) > 0);
+  });
+
+  test(`${engine}: a subject with spaces is found, and its verdict's link outlasts a new key and the choice of a tenant`, async (t) => {
+    const [subject, first] = [` padded-${engine} `, newKey("--tenant", tenant, "--scope", "audit")];
+    await saveVerdict(subject, `wager-${engine}`);
+    const page = await signIn(t, first.secret, "#verdicts?subject=nobody+");
+    await page.getByText("The subject begins or ends with a space").waitFor();
+    await page.getByLabel("Subject").fill(subject);
+    await page.keyboard.press("Enter");
+    await page.getByRole("cell").getByRole("link").first().click();
+    const showsIt = (shown: Page) => shown.getByRole("definition").getByText(`wager-${engine}`).waitFor();
+    await showsIt(page);
+    regioncheck(lab.adminKey, ["api-keys", "revoke", first.id]);
+    await page.getByLabel("API key").fill(key);
+    await page.keyboard.press("Enter");
+    await showsIt(page);
+
+    const admin = await signIn(t, lab.adminKey, new URL(page.url()).hash.split("?")[0]);
+    await admin.getByLabel("Tenant").selectOption(tenant);
+    await showsIt(admin);
+  });
+
+  test(`${engine}: a long site's name leaves room for its figures at 320 px`, async (t) => {
+    const page = await signIn(t, key, "#verdicts", 320);
+    const sites = [{ site: "Denver-Tech-Center-Building-Fourteen-North", region, position: denver, states: { confirmed: 1200, silent: 62 }, flagged: 62 }];
+    await page.route("**/v1/fleet/status*", (route) => route.fulfill({ json: { states: {}, flagged: 62, sites, servers: [], outages: [] } }));
+    await page.getByRole("link", { name: "servers" }).click();
+    await page.getByRole("cell", { name: "62", exact: true }).waitFor();
+    await picture(page, `long-site-${engine}`);
+    await assertReadable(page);
+  });
+
+  test(`${engine}: a sign-in says that it is waiting for a coordinator that hangs`, async (t) => {
+    const page = await signIn(t, "rck_wrong");
+    await page.getByText("The API key is unknown or revoked.").waitFor();
+    await page.route("**/v1/console/key", () => undefined);
+    await page.getByLabel("API key").fill(key);
+    await page.keyboard.press("Enter");
+    await page.getByText("Waiting for the coordinator to answer.").waitFor();
+  });
+
   test(`${engine}: a list of short pages follows, and a gap leads to what it lacks`, async (t) => {
     const log = Object.assign(new Log(), { pageLength: 7 });
     const page = await openList(t, log, 320);

@@ -132,8 +132,11 @@ test("after Back, a list that is over 50 verdicts behind catches up, and the rea
   const tops = new Map<Page, number | undefined>();
   await inEach(async (page) => {
     await back(page);
-    await page.getByText("50 found, back to").waitFor();
+    await linkOf(page, "opened").and(page.locator(":focus")).waitFor();
     assert.ok(await cell(page, "later-59").isVisible());
+    await page.getByRole("button", { name: "Newer verdicts are above" }).click();
+    await page.getByRole("button", { name: "Search", exact: true }).click();
+    await page.getByText("50 found, back to").waitFor();
     await page.getByRole("button", { name: "Look further back" }).click();
     await linkOf(page, "later-5").evaluate((link) => link.scrollIntoView({ block: "center" }));
     tops.set(page, (await linkOf(page, "later-5").boundingBox())?.y);

@@ -23,6 +23,9 @@ const views = [
 /** Back and Forward keep the reader's place in so many steps of the history. */
 const keptPlaces = 20;
 
+/** A sign-in that takes longer says so. */
+const patienceMs = 1500;
+
 /** Ends what the page does while it is signed in. */
 let showing = new AbortController();
 /** Says that the key cannot read the link in the address, so that the link should be kept for another. */
@@ -35,7 +38,8 @@ function brand() {
 function signOut(why = "") {
   showing.abort();
   sessionStorage.clear();
-  if (linkUnread) releaseStep();
+  // A verdict's link names no subject, and is of use only to a key that may read it.
+  if (linkUnread || (address().name === "verdicts" && address().detail)) releaseStep();
   linkUnread = false;
   forgetOthersStep();
   // The field has no name, so no submission of the form could put the key in an address.
@@ -59,8 +63,9 @@ async function signIn(secret) {
   const { signal } = (showing = new AbortController());
   const session = new Session(secret, signal);
   sessionStorage.setItem("key", secret);
+  const late = setTimeout(() => !signal.aborted && !document.querySelector("main") && fill(waitingPage(), warning("Waiting for the coordinator to answer.")), patienceMs);
   try {
-    await session.open();
+    await session.open().finally(() => clearTimeout(late));
     if (!signal.aborted) show(session);
   } catch (error) {
     if (signal.aborted) return;
@@ -108,7 +113,13 @@ function account(session) {
     tenants = key.tenants;
     choose(choice.value);
   };
-  choice.addEventListener("change", () => (location.hash = hashOf(address().name, "", [["tenant", choice.value]])));
+  choice.addEventListener("change", () => {
+    // A link that lacked only its tenant is kept. What was chosen under one tenant means nothing under another.
+    const { name, detail, query } = address();
+    const lackedTenant = !query.get("tenant");
+    query.set("tenant", choice.value);
+    location.hash = lackedTenant ? hashOf(name, detail, query) : hashOf(name, "", [["tenant", choice.value]]);
+  });
   const who = session.allows("admin") ? choice : el("strong", {}, session.tenant || "operator");
   return { choose, keyRead, node: el("div", { class: "account" }, quoted(session.key.label ?? ""), who, signOutButton()) };
 }

@@ -1,8 +1,9 @@
 /** @import { Found, Removal, Tone, Verdict, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
 /** @import { Page } from "./pages.js" */
-import { address, remember, rowsWanted } from "./address.js";
+import { address, claimStep, remember, rowsWanted } from "./address.js";
 import { badge, card, count, el, enable, fill, moment, named, quoted, select, table, words } from "./dom.js";
+import { newerNotice } from "./newer.js";
 import { mostRows, pageSize, trimmed, withNewest } from "./pages.js";
 import { explain } from "./session.js";
 
@@ -69,6 +70,15 @@ export function decisionOf({ decision, doubt }) {
 /** A search that has no index goes on reading older verdicts for this long, without being asked to. */
 const searchMs = 10_000;
 
+/** In these, spaces count. */
+const exact = ["subject", "context"];
+
+/**
+ * The row that was last opened in each step of the history, and the newest that had been seen. Neither names a subject.
+ * @type {Map<string, { challenge: string, savedAt: string, newest: string | undefined }>}
+ */
+const opened = new Map();
+
 /**
  * The form puts the search in the address. A challenge's id leads to its verdict.
  * @param {Session} session
@@ -90,7 +100,7 @@ function searchForm(session, query) {
   const form = el("form", { class: "filters" }, ...fields.map(([, label, field]) => el("label", {}, el("span", {}, label), field)), el("button", {}, "Search"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const { challenge = "", ...values } = Object.fromEntries(fields.map(([name, , field]) => [name, field.value.trim()]));
+    const { challenge = "", ...values } = Object.fromEntries(fields.map(([name, , field]) => [name, exact.includes(name) ? field.value : field.value.trim()]));
     const link = challenge ? session.link("verdicts", challenge) : session.link("verdicts", "", values);
     if (link === location.hash) form.dispatchEvent(new Event("again"));
     location.hash = link;
@@ -141,6 +151,15 @@ export function searchView(session) {
   /** @type {Page[]} */
   let pages = [];
   const verdicts = () => pages.flatMap((page) => page.verdicts);
+  const step = claimStep();
+  const newer = newerNotice(list, opened.get(step)?.newest, session.signal);
+  list.addEventListener("click", ({ target }) => {
+    const key = target instanceof Element && target.closest("a")?.closest("tr")?.dataset.key;
+    const verdict = verdicts().find(({ challenge }) => challenge === key);
+    if (verdict) opened.set(step, { challenge: verdict.challenge, savedAt: verdict.saved_at, newest: newer.seen() });
+  });
+  const padded = exact.find((name) => /^\s|\s$/.test(wanted.get(name) ?? ""));
+  const none = `No verdict was found.${padded ? ` The ${padded} begins or ends with a space, which counts.` : ""}`;
   /** One thing at a time reads or changes the list. */
   let turn = Promise.resolve();
   const inTurn = (/** @type {() => Promise<void>} */ work) => (turn = turn.then(work, work));
@@ -167,7 +186,7 @@ export function searchView(session) {
     const headings = ["Saved, UTC", "Subject", "Context", "Region", "Outcome", "~Reason"];
     const [found, last] = [verdicts().length, pages.at(-1)];
     const rows = pages.flatMap((page) => [...page.verdicts.map(row), ...(page.gap ? [gapRow(page)] : [])]);
-    fill(list, table(headings, rows, (cells) => cells, last?.older ? "None so far." : "No verdict was found."));
+    fill(list, table(headings, rows, (cells) => cells, last?.older ? "None so far." : none));
     const gaps = pages.some((page) => page.gap);
     const extent = last?.older ? `, back to ${moment(last.reached)}` : gaps ? "" : " in all";
     said.textContent = `${count(found)} found${extent}.${gaps ? " Some may be missing between them." : ""}`;
@@ -177,9 +196,10 @@ export function searchView(session) {
   /**
    * @param {string} after Where to read back from, or "0" for the newest.
    * @param {number} limit
+   * @param {Record<string, string>} [narrower] Replaces some of the search.
    */
-  async function read(after, limit) {
-    const path = `console/verdicts?${new URLSearchParams([...wanted, ["after", after], ["limit", String(limit)]]).toString()}`;
+  async function read(after, limit, narrower = {}) {
+    const path = `console/verdicts?${new URLSearchParams({ ...Object.fromEntries(wanted), ...narrower, after, limit: String(limit) }).toString()}`;
     const page = await /** @type {Promise<Found>} */ (session.call(path));
     return page.verdicts.length === limit ? { ...page, reached: page.verdicts.at(-1)?.saved_at } : page;
   }
@@ -199,6 +219,19 @@ export function searchView(session) {
       pages = before = [...before, page];
       show();
     } while (pages.at(-1)?.older && more > 0 && Date.now() < giveUp);
+  }
+
+  /** Reads the first rows. If more have come since a row was opened than those hold, that row follows under a gap. */
+  async function begin() {
+    await readOn([], Math.min(rowsWanted(pageSize), mostRows));
+    const [left, last] = [opened.get(step), pages.at(-1)];
+    opened.delete(step);
+    const isLeft = (/** @type {Verdict} */ verdict) => verdict.challenge === left?.challenge;
+    if (!left || !last?.older || verdicts().some(isLeft)) return;
+    const page = await read(last.older, pageSize, { to: new Date(Date.parse(left.savedAt) + 1).toISOString() });
+    if (!page.verdicts.some(isLeft)) return;
+    pages = [...pages.slice(0, -1), { ...last, gap: true }, page];
+    show();
   }
 
   /** Takes erased subjects and expired verdicts out of the rows. */
@@ -241,8 +274,8 @@ export function searchView(session) {
   older.addEventListener("click", onRequest(() => (pages.at(-1)?.older ? readOn(pages) : Promise.resolve())));
   form.addEventListener("again", onRequest(() => readOn([])));
   return {
-    nodes: [card("Verdicts", "", form, list, el("footer", {}, said, older))],
+    nodes: [card("Verdicts", "", form, newer.node, list, el("footer", {}, said, older))],
     everyMs: 10_000,
-    refresh: () => inTurn(() => (pages.length ? dropRemoved().then(addNewest) : readOn([], Math.min(rowsWanted(pageSize), mostRows)))),
+    refresh: () => inTurn(() => (pages.length ? dropRemoved().then(addNewest) : begin())).then(newer.update),
   };
 }
