@@ -25,11 +25,13 @@ const (
 	followWaitEach = 100 * time.Microsecond
 	// followPause comes between tenants, so that many cost the ledger no more than a hundred do.
 	followPause = 20 * time.Millisecond
+	// followPatience is how long the next tenant waits for one that is slow.
+	followPatience = 500 * time.Millisecond
 	// clockSlack covers a coordinator's reckoning of the ledger's time being off, and a change that is slow to be saved.
 	clockSlack = time.Minute
 )
 
-// follower keeps up with one tenant's verdicts. Its turn guards all but the atomic fields and teller, which belongs to followAll.
+// follower keeps up with one tenant's verdicts. Its turn guards all but the atomic fields and teller, which belongs to whoever set keepingUp.
 type follower struct {
 	turn *semaphore.Weighted
 	progress
@@ -47,8 +49,9 @@ type follower struct {
 	dayEndMs atomic.Int64
 	epoch    atomic.Uint64
 	// census is the last, if the fleet is large.
-	census atomic.Pointer[census]
-	teller teller
+	census    atomic.Pointer[census]
+	keepingUp atomic.Bool
+	teller    teller
 }
 
 func (s *Service) follower(tenant string) *follower {
@@ -207,14 +210,28 @@ func (s *Service) endDays(ctx context.Context, f *fold, nowMs int64) error {
 	return nil
 }
 
-// followAll keeps every tenant's progress current, so that a question about it finds little to read.
-func (s *Service) followAll(ctx context.Context) (err error) {
+// followRound keeps every tenant's progress current, so that a question about it finds little to read. It waits for each tenant
+// only briefly, and leaves a slow one running in jobs, so that none holds up the others' feeds.
+func (s *Service) followRound(ctx context.Context, jobs *sync.WaitGroup, failed func(error)) error {
 	for tenant := range watchers.All(s.Catalog.Snapshot(), "") {
-		if err = errors.Join(err, s.keepUp(ctx, tenant)); sleep.For(ctx, followPause) != nil {
-			break
+		f := s.follower(tenant)
+		if f.keepingUp.Swap(true) {
+			continue
+		}
+		waiting, done := context.WithTimeout(ctx, followPatience)
+		jobs.Go(func() {
+			defer done()
+			defer f.keepingUp.Store(false)
+			if err := s.keepUp(ctx, tenant); err != nil && ctx.Err() == nil {
+				failed(err)
+			}
+		})
+		<-waiting.Done()
+		if err := sleep.For(ctx, followPause); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // waitFor is how long it may take to bring so many servers up to date.

@@ -103,13 +103,26 @@ func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows 
 	if len(absences) > 0 {
 		returns := edits
 		edits = nil // Of two edits at one instant, the one in the gap comes first.
-		err = s.eachFormer(ctx, statement.Tenant, sinceMs-clockSlack.Milliseconds(), visit)
+		from, to := formerID(statement.Tenant, max(0, sinceMs-clockSlack.Milliseconds()), ""), formerID(statement.Tenant, lastBegunMs(rows)+1, "")
+		err = formerServers.Each(ctx, s.Catalog, from, to, visit)
 		edits = append(edits, returns...)
 		edits = append(edits, firstReturns(absences)...)
 	}
 	keepEarliest()
 	statement.Edits = edits
 	return err
+}
+
+// lastBegunMs is when the latest version in some rows began. Every version in one of their gaps had ended by then.
+func lastBegunMs(rows []*row) (ms int64) {
+	for _, r := range rows {
+		for _, p := range r.parts {
+			if p.of != nil {
+				ms = max(ms, p.of.Began.AtMs)
+			}
+		}
+	}
+	return ms
 }
 
 // firstReturns returns the edits that ended the gaps with which servers begin, if they were enrolled in those.

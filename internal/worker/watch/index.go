@@ -11,10 +11,8 @@ import (
 	"regioncheck/internal/cluster/catalog"
 )
 
-const (
-	// indexTime is for how long one tenant's history is indexed before the next one's, or before an erasure is told to come again.
-	indexTime = 4 * time.Second
-)
+// indexTime is for how long one tenant's history is indexed before the next one's, or before an erasure is told to come again.
+const indexTime = 4 * time.Second
 
 var formerByName = formerServers.IndexedBy(func(s *server) string { return s.Name })
 
@@ -22,25 +20,28 @@ var errIndexing = api.RetryLater(api.CodeUnavailable, time.Second, "the history 
 
 // index brings a tenant's indexes up to date, or nearer to that. A short history has none.
 func (s *Service) index(ctx context.Context, tenant string) error {
-	snapshot := s.Catalog.Snapshot()
-	if snapshot.ChangeCount(tenant) < catalog.IndexStep {
+	if s.Catalog.Snapshot().ChangeCount(tenant) < catalog.IndexStep {
 		return nil
 	}
 	if err := s.migrateFormer(ctx, tenant); err != nil {
 		return err
 	}
-	// No later edit is dated before the last, unless wrong clocks dated that.
-	beforeMs := lastEdit(snapshot, tenant).AtMs
-	if nowMs := s.Catalog.SteadyMs(); beforeMs > nowMs {
-		beforeMs = nowMs - clockSlack.Milliseconds()
-	}
 	ctx, cancel := context.WithTimeout(ctx, indexTime)
 	defer cancel()
-	err := errors.Join(formerByName.Extend(ctx, s.Catalog, tenant, formerID(tenant, beforeMs, "")), s.Catalog.IndexChanges(ctx, tenant))
+	err := errors.Join(formerByName.Extend(ctx, s.Catalog, tenant, formerID(tenant, s.formerSettledMs(tenant), "")), s.Catalog.IndexChanges(ctx, tenant))
 	if err != nil && ctx.Err() != nil {
 		return errIndexing
 	}
 	return err
+}
+
+// formerSettledMs is a time before which no later edit is dated. That is the last edit's, unless wrong clocks dated it.
+func (s *Service) formerSettledMs(tenant string) int64 {
+	lastMs := lastEdit(s.Catalog.Snapshot(), tenant).AtMs
+	if nowMs := s.Catalog.SteadyMs(); lastMs > nowMs {
+		return nowMs - clockSlack.Milliseconds()
+	}
+	return lastMs
 }
 
 // indexer keeps every tenant's indexes nearly up to date. It belongs to one goroutine.

@@ -337,3 +337,13 @@ func (r *rig) state(name string) string {
 	}
 	return "not enrolled"
 }
+
+// followAll is one round of following, with its slow tenants.
+func (s *Service) followAll(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var jobs sync.WaitGroup
+	_ = s.followRound(ctx, &jobs, fail) // It fails only when ctx ends.
+	jobs.Wait()
+	return context.Cause(ctx)
+}

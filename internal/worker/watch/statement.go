@@ -267,9 +267,5 @@ func (s *Service) findVersions(ctx context.Context, snapshot *catalog.Snapshot, 
 			visit(name, next)
 		}
 	}
-	if err := s.eachFormer(ctx, tenant, fromMs-clockSlack.Milliseconds(), visit); err != nil || left == 0 {
-		return err
-	}
-	// If verdicts expired uncounted, or clocks were ahead before version 2, a version is counted for longer than its end is dated.
-	return s.eachFormer(ctx, tenant, 0, visit)
+	return s.findFormer(ctx, tenant, fromMs, versions)
 }

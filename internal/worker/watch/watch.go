@@ -63,6 +63,7 @@ type Service struct {
 	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
 	searches  sync.Map // labelSearch to the id of the day at which it was cut short
+	barren    sync.Map // versionSearch to the []idRange that it had ruled out when it was cut short
 	serving   *serving.Service
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
@@ -133,7 +134,10 @@ func (s *Service) RunBesideChecks(ctx context.Context) {
 func (s *Service) Run(ctx context.Context, ready func() bool) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.every(ctx, time.Second, ready, "finish a list", (&finisher{Service: s}).tick) })
-	jobs.Go(func() { s.every(ctx, followEvery, ready, "follow verdicts", s.followAll) })
+	followAll := func(ctx context.Context) error {
+		return s.followRound(ctx, &jobs, func(err error) { s.Log.Warn("watch: cannot follow verdicts", "error", err) })
+	}
+	jobs.Go(func() { s.every(ctx, followEvery, ready, "follow verdicts", followAll) })
 	jobs.Go(func() {
 		s.every(ctx, followEvery, ready, "index servers' history", (&indexer{s, map[string]uint64{}}).tick)
 	})

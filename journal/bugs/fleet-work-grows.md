@@ -1,0 +1,13 @@
+# One tenant delays the others' feeds, and old statements read all later edits
+
+**Found by** a reviewer and a developer, both models, by reading. Neither was shown on a cluster.
+
+**How it shows.** A tenant that is slow to follow holds up every later tenant's feed, for 10 s or more in each round. A statement of a past period, or an old page of the feed, reads every version that has ended since, and starts again when it runs out of time.
+
+**Cause.** One loop followed all tenants in turn. The search for versions had no end but that of the history.
+
+**Fix.** The loop waits half a second for a tenant, and then goes on beside it. The search ends when it has all, and its repeat passes over what it has ruled out. A statement reads the edits in its gaps only up to its last version.
+
+**Left.** A report of a past period still reads every later version, and a statement every erasure. Changes and past days are kept for ever by design, since auditors and statements need them.
+
+**Tests.** `TestASlowTenantHoldsUpNoOthersFeed` and `TestASearchForFormerVersionsKeepsItsProgress`.
