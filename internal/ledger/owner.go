@@ -32,9 +32,10 @@ func AppendOwner(note []byte, id *identity.Identity) []byte {
 }
 
 // ReadOwner reads that ending, and returns ErrForeignMarks if it names another cell. A note without one is taken to be the
-// node's own only until the node has heard of the version, since it then writes its own again at once.
+// node's own only until the node's folder has the version, since it then writes its own again at once. A node that was
+// stopped during the upgrade can hear of the version before it reads the note.
 func ReadOwner(r *codec.Reader, id *identity.Identity) error {
-	if r.Len() == 0 && ownedMarks.On(id.Version.Active()) {
+	if r.Len() == 0 && ownedMarks.On(id.SavedVersion) {
 		return fmt.Errorf("%w, or from before the cluster was upgraded", ErrForeignMarks)
 	}
 	if r.Len() == 0 {

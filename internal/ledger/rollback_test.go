@@ -484,5 +484,7 @@ func TestMarksThatNameNoCellAreRefusedOnceTheyMust(t *testing.T) {
 	id := new(identity.Identity)
 	require.NoError(t, ledger.ReadOwner(new(codec.NewReader(nil)), id))
 	id.Version.Hear(version.V2)
+	require.NoError(t, ledger.ReadOwner(new(codec.NewReader(nil)), id), "it has only just heard")
+	id.SavedVersion = version.V2
 	require.ErrorIs(t, ledger.ReadOwner(new(codec.NewReader(nil)), id), ledger.ErrForeignMarks)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Marks of 0.5.1 name no cell, and passed for the node's own at any version.
 
-**Fix.** A node that has heard of cluster version 2 refuses them.
+**Fix.** A node whose folder has cluster version 2 refuses them.
 
 **Cost.** A coordinator that is killed within 100 ms of hearing of that version may refuse its own file, which must then be deleted.
 

@@ -146,5 +146,6 @@ func Load(dir string) (*identity.Identity, State, error) {
 		return nil, state, fmt.Errorf("%s names no coordinator", path)
 	}
 	id.Version.Hear(state.Version)
+	id.SavedVersion = state.Version
 	return id, state, nil
 }

@@ -60,6 +60,8 @@ type Identity struct {
 
 	// Version is the cluster version, as far as the node has heard.
 	Version version.Known
+	// SavedVersion is what the node's folder had when this was loaded from it.
+	SavedVersion version.Cluster
 
 	current atomic.Pointer[credentials]
 	// revoked is what the coordinators have told the node, and revokedInLedger what a replica has read in its own copy.
