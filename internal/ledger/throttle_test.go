@@ -34,16 +34,17 @@ func lookUpAVerdict(ctx context.Context, c *ledger.Client, old ledger.Saved) int
 func TestReadsLeaveAFullLinkToSaves(t *testing.T) {
 	t.Parallel()
 	for name, read := range map[string]reading{"pages": readAPage, "lookups": lookUpAVerdict} {
-		test := func(t *testing.T) {
-			verdictsRead := crowdALink(t, ledgertest.Start(t, 3), read).countUnderOneLeader()
+		test := func(t *testing.T, elections int) {
+			t.Helper()
+			verdictsRead := crowdALink(t, ledgertest.Start(t, 3), read).countUnderOneLeader(elections)
 			t.Log(verdictsRead)
 			assert.Less(t, verdictsRead, int64(2*crowdingBatch), "more was read than saved")
 			assert.Positive(t, verdictsRead, "reads have a share")
 		}
-		simtest.Run(t, name, test)
+		simtest.Run(t, name, func(t *testing.T) { test(t, 0) })
 		t.Run(name+" on real sockets", func(t *testing.T) {
 			t.Parallel()
-			test(t)
+			test(t, 4) // A stall of the machine can bring one.
 		})
 	}
 }
@@ -110,9 +111,10 @@ func (l *crowdedLink) saveBatch() ledger.Saved {
 
 // countUnderOneLeader returns how many verdicts are read while two batches are saved. Saves pause for an election and
 // begin again slowly. The link is not full then, and reads may have all of it, so an election spoils a count.
-func (l *crowdedLink) countUnderOneLeader() int64 {
+// Only so many may be spoilt.
+func (l *crowdedLink) countUnderOneLeader(elections int) int64 {
 	for spoilt := 0; ; spoilt++ {
-		require.Less(l.t, spoilt, 5, "the lead keeps moving")
+		require.LessOrEqual(l.t, spoilt, elections, "the lead keeps moving")
 		leaders := leadersSoFar(l.cluster)
 		l.outlastLargePages()
 		l.verdictsRead.Store(0)

@@ -13,6 +13,7 @@ and those pages took it all for 34 s, which is longer than any reader behind the
 **Test.** `TestPagesThatWereMadeForAFreeLinkDoNotHoldUpAFullOne` passed 200 runs of 200. `TestAShortenedPageGoesOnFromItsLastVerdict` holds the cursor.
 
 **The old test was wrong too.** With the cut at 20 different moments, it also failed for reading more than was saved, before the fix and after it. Saves pause for an election and begin again slowly, so the link is not full then, and reads rightly use it.
-It now counts again if the lead moved, and fails if that happens five times. Its load and both bounds are unchanged.
+On real sockets it now counts again if the lead moved, and fails if that happens five times. Its load and both bounds are unchanged.
+A second reader (a model) pointed out that this would excuse an election that the reads had caused. So in fake time, where nothing stalls, any election now fails it, which none did before.
 
 Under the changed test, 200 runs of each half on real sockets passed, eight at once on two cores, each stopped for about 700 ms every 3 s.
