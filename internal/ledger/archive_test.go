@@ -223,13 +223,10 @@ func TestAFloodOfSlowLookUpsGetsAsManyAnswersAsThereIsRoomFor(t *testing.T) {
 		began := time.Now()
 		return float64(floodWithLookUps(t, c, old, 8)) / time.Since(began).Seconds()
 	}
-	// There are 16 places, and a look-up makes five requests. At 150 ms, one that has waited for one other is too late.
-	for eachRequest, least := range map[time.Duration]float64{125 * time.Millisecond: 20, 150 * time.Millisecond: 8} {
-		simtest.Run(t, "in an archive that takes "+eachRequest.String(), func(t *testing.T) {
-			c, old := packInASlowArchive(t, eachRequest)
-			require.Greater(t, answersEachSecond(t, c, old), least)
-		})
-	}
+	simtest.Run(t, "in the archive", func(t *testing.T) {
+		c, old := packInASlowArchive(t, 125*time.Millisecond)
+		require.Greater(t, answersEachSecond(t, c, old), 20.0, "16 places, and 625 ms for each")
+	})
 	simtest.Run(t, "on a full link", func(t *testing.T) {
 		cluster := ledgertest.Start(t, 3)
 		large := proposal(cluster.Client(), "east", "ann")

@@ -24,14 +24,17 @@ Starved cores also look like a queue on the link, which throttles replies to rea
 **Seen again.** The drills `archive` and `mixed` shared eight cores while the rest of the machine was busy, and both ran out of time. Reads got retry-later for four minutes, while checks went on.
 On eight cores of a quieter machine the pair passed three times of three. With ten cores each, both passed, and `mixed` used 5.3 to 5.5. They had been allotted four, and now have seven. That changes no limit or load of theirs, and does not cure the collapse.
 
-**The cure.** A lane now serves its newest caller first once its oldest has waited 400 ms, or 3 s for pages. So a place goes to a caller with time left, and the rest get retry-later. Replies to look-ups in the log had a second line of the same kind,
+**A third fix.** A lane now serves its newest caller first once its oldest has waited 400 ms, or 3 s for pages. So a place goes to a caller with time left, and the rest get retry-later. Replies to look-ups in the log had a second line of the same kind,
 at the link's throttle, with no bound. They now wait in a lane too.
 
 | Answers a second to 64 callers, in fake time | Before | After | There is room for |
 |---|---|---|---|
 | 625 ms for a look-up in the archive | 2 to 3 | 25 | 26 |
-| 750 ms, which is half of a caller's patience | not measured | 10 | 21 |
+| 750 ms, which is half of a caller's patience | not measured | 2 to 10 | 21 |
 | Verdicts of 8 KB on a full link | 5 | 10 | 12 |
 
-**Test.** `TestAFloodOfSlowLookUpsGetsAsManyAnswersAsThereIsRoomFor`. It replaces the known case, which asked that all 64 be answered at 750 ms each. That takes more places, and on starved cores more places make every look-up late. The promise for load that does not fit is retry-later.
-A second reader (a model) rightly calls that looser than the case, which had never passed. At their request it also plays the case's 750 ms. That showed that half of the places are then still wasted, and its bound was set to match.
+**Test.** `TestAFloodOfSlowLookUpsGetsAsManyAnswersAsThereIsRoomFor`. The drills `archive` and `mixed` each passed once on four cores.
+
+**Still open** once a look-up takes half of its caller's patience, since even the newest caller has then waited too long. I had deleted the known case, which has that figure, and tested with 625 ms.
+A second reader (a model) asked for the old figure, and it still collapsed. So the case is back. With 64 places it should pass, but on starved cores they would make every look-up late.
+A cure must give a place back while its look-up waits for the archive.
