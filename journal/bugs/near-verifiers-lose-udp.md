@@ -8,6 +8,7 @@
 
 **Fix.** From cluster version 3, each verifier's loss of UDP is recorded under its name. A check that named it in that time takes only proofs from it, and its slot is excused.
 An outage of the region was not chosen: it would excuse servers in other towns, and stopped ones.
+One was still listed at the end of each loss, when the verifiers were picked again. Now only verifiers that still lack UDP make one.
 
 **Cost.** A write to the ledger about every fifth of the shortest interval, while a verifier lacks UDP. Until the loss is noticed, a server with an interval of a few seconds can show a flag that no statement keeps.
 
