@@ -34,11 +34,11 @@ func (n *node) probe(ctx context.Context) error {
 // entrances are the addresses under the names that the operator has given to a coordinator. A host controls none of them.
 type entrances struct {
 	catalog     *catalog.Catalog
-	coordinator string
+	coordinator *node
 }
 
 func (e entrances) Has(address string) bool {
-	own, found := enrol.Nodes.Get(e.catalog.Snapshot(), e.coordinator)
+	own, found := enrol.Nodes.Get(e.catalog.Snapshot(), e.coordinator.id.Name)
 	return found && isEntrance(own.Spec, address)
 }
 
