@@ -14,6 +14,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/evidence"
+	"regioncheck/internal/pki/keyfile"
 )
 
 const incomplete = "This extract has no manifest, so it cannot prove that it is complete: verdicts may have been taken out."
@@ -81,7 +82,7 @@ func renameToNew(from, to string) error {
 	if err = errors.Join(empty.Close(), os.Rename(from, to)); err != nil {
 		return errors.Join(err, os.Remove(to))
 	}
-	return nil
+	return keyfile.SyncDir(filepath.Dir(to))
 }
 
 func nameTaken(path string) error {

@@ -15,3 +15,6 @@
 **Test.** `TestAPositionThatTimingDoesNotBearOutIsNoOrigin` and `TestAFakedDeviceDoesNotStandInForEarlierTiming`.
 
 **A bug of the fix,** found by a tester (a model). A device just beyond the earlier circle was dropped as contradicted, so a second try cleared a jump (`TestASecondTryClearsNoDoubtBesideEarlierTiming`).
+
+**Twice the limit.** A faked device can still average twice the speed limit. With `scaleAfterPass` at 1 it could not, but `TestChecksThatPassCannotWalkTheOriginAway` then failed: after a flight the old origin stayed, and hid a jump of 600 km.
+An ask that gets `outside_regions` has no verdict, and so leaves no origin. That gives a bettor nothing that not asking would.
