@@ -87,7 +87,7 @@ func shareApartFromStalls(t *testing.T, dir string, stalls []labtest.Stall, from
 	const settling = 100 * time.Millisecond
 	checks := readLines[history.Check](t, dir, "history.jsonl")
 	ofAll := confirmedShare(checks, fromMs)
-	require.GreaterOrEqual(t, ofAll, 0.1, "too few checks are left to judge by, after the stalls %v", stalls)
+	require.GreaterOrEqual(t, ofAll, 0.5, "too few checks are left to judge by, after the stalls %v", stalls)
 	start := startOfLoad(checks, readLines[api.Verdict](t, dir, "audit.jsonl"))
 	left := slices.DeleteFunc(checks, func(c history.Check) bool {
 		last := cmp.Or(c.Verdict(), &c.Answers[len(c.Answers)-1])

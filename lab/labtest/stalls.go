@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
@@ -23,6 +24,8 @@ import (
 const (
 	mostRefusals = 3
 	mostSpoiled  = 10
+	// lossExcuses is how long a silent verifier explains a lack of coverage.
+	lossExcuses = 2 * time.Second
 )
 
 // Settled returns the step's error, but makes the step again if that is a coordinator's answer to a stall.
@@ -43,15 +46,23 @@ func (l *Lab) Settled(step func() error) error {
 // answersAStall takes text, since a command's refusal is nothing else.
 func (l *Lab) answersAStall(refusal string) bool {
 	return strings.Contains(refusal, roster.ErrGracePeriod.Error()) ||
-		strings.Contains(refusal, string(api.CodeNoCoverage)) && l.hasLostAVerifier()
+		strings.Contains(refusal, string(api.CodeNoCoverage)) && l.hasJustLostAVerifier()
 }
 
-func (l *Lab) hasLostAVerifier() bool {
+func (l *Lab) hasJustLostAVerifier() bool {
 	logs, _ := filepath.Glob(filepath.Join(l.Dir, "logs", "coordinator-*.log"))
 	return slices.ContainsFunc(logs, func(path string) bool {
 		log, _ := os.ReadFile(path)
-		return bytes.Contains(log, []byte("verifier is down"))
+		return slices.ContainsFunc(slices.Collect(bytes.Lines(log)), isRecentLoss)
 	})
+}
+
+func isRecentLoss(line []byte) bool {
+	var logged struct {
+		Time    time.Time `json:"time"`
+		Message string    `json:"msg"`
+	}
+	return json.Unmarshal(line, &logged) == nil && logged.Message == "verifier is down" && time.Since(logged.Time) < lossExcuses
 }
 
 // Challenge is a Settled ask.
