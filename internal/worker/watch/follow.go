@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
@@ -42,6 +43,8 @@ type follower struct {
 	revision uint64
 	// assumed are the excuses by which its time has been counted.
 	assumed []excuse.Excuse
+	// passed has the proofs that its folds have seen end since its last census for the feed.
+	passed passedProofs
 	// statements bounds how much its statements store, in servers.
 	statements *rate.Limiter
 	// followed is its Seq, and dayEndMs the end of its day as of an epoch.
@@ -55,7 +58,9 @@ type follower struct {
 }
 
 func (s *Service) follower(tenant string) *follower {
-	known, _ := s.followers.LoadOrStore(tenant, &follower{turn: semaphore.NewWeighted(1), statements: rate.NewLimiter(storedEachSecond, storedAtOnce)})
+	known, _ := s.followers.LoadOrStore(tenant, &follower{
+		turn: semaphore.NewWeighted(1), passed: passedProofs{}, statements: rate.NewLimiter(storedEachSecond, storedAtOnce),
+	})
 	return known.(*follower)
 }
 
@@ -93,7 +98,7 @@ func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, us
 	if err != nil {
 		return err
 	}
-	folding := &fold{progress: &f.progress, tenant: tenant, snapshot: snapshot, calendar: calendarOf(snapshot.Timeline())}
+	folding := &fold{progress: &f.progress, passed: f.passed, tenant: tenant, snapshot: snapshot, calendar: calendarOf(snapshot.Timeline())}
 	folding.nowMs = folding.calendar.Latest(head.TimeMs)
 	folding.record = excusesToCount(snapshot, tenant, folding.nowMs)
 	folding.excuser = state.NewExcuser(folding.record)
@@ -240,7 +245,11 @@ func waitFor(servers int) time.Duration { return followWait + time.Duration(serv
 // keepUp follows a tenant's new verdicts, and when a census is due, adds what it shows to the feed.
 func (s *Service) keepUp(ctx context.Context, tenant string) error {
 	snapshot, f := s.Catalog.Snapshot(), s.follower(tenant)
-	ctx, cancel := context.WithTimeout(ctx, waitFor(servers.Count(snapshot, scoped(tenant, ""))))
+	size := servers.Count(snapshot, scoped(tenant, ""))
+	if unfinished.RevisionOf(snapshot, tenant) != 0 {
+		size += api.MaxListedServers
+	}
+	ctx, cancel := context.WithTimeout(ctx, waitFor(size))
 	defer cancel()
 	sameDay := s.Catalog.SteadyMs() < f.dayEndMs.Load() && snapshot.Timeline().LastEpoch() == f.epoch.Load()
 	censusDue := changeFeed.On(snapshot.Version()) && s.Catalog.SteadyMs() >= f.teller.dueMs
@@ -251,6 +260,7 @@ func (s *Service) keepUp(ctx context.Context, tenant string) error {
 	err := s.follow(ctx, tenant, func(folded *fold, _ ledger.Head) error {
 		if censusDue && taken == nil {
 			taken = s.takeCensus(f, folded)
+			f.teller.takePassed(f.passed)
 		}
 		if f.dueToStore() {
 			return s.storeUntilNow(ctx, folded)

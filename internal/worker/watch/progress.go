@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
@@ -65,6 +67,8 @@ type fold struct {
 	nowMs   int64
 	record  excuse.Record
 	excuser *state.Excuser
+	// passed, if set, gets the proofs that verdicts end.
+	passed passedProofs
 	// rest is what todayEndMs last found.
 	rest span
 	// peeked is what peek last returned.
@@ -114,6 +118,7 @@ func (f *fold) take(s *server, v *state.Verdict) {
 	if m.InForce(&v.Asked) {
 		f.Today.use(s.Region, v.Asked.Border, m.AtMs)
 	}
+	before := passedProof{m.Standing(m.AtMs, f.excuses(s)), m.Last.Cited, m.AtMs}
 	counts := m.Take(v, f.excuses(s))
 	a.Slots = a.Slots.Plus(counts.Slots)
 	if counts.Check {
@@ -123,8 +128,12 @@ func (f *fold) take(s *server, v *state.Verdict) {
 		a.Confirmed++
 		a.Confirmation = v.Cited
 	}
+	standing := m.Standing(m.AtMs, f.excuses(s))
+	if f.passed != nil && before.Proven() && before.Standing != standing {
+		f.passed.add(xxhash.Sum64String(s.Name), before)
+	}
 	// A proof is an incident even if no time is ever counted under it.
-	if standing := m.Standing(m.AtMs, f.excuses(s)); standing.Proven() {
+	if standing.Proven() {
 		atMs := max(m.AtMs, f.CountedMs)
 		a.add(state.Stretch{Standing: standing, FromMs: atMs, ToMs: atMs}, m, f.Today.After)
 	}

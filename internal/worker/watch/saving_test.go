@@ -115,3 +115,21 @@ func TestALongListEndsNoSilence(t *testing.T) {
 	})
 	require.Equal(t, "silent stopped", r.state("z"))
 }
+
+func TestAMoveBetweenTwoDistantCensusesIsToldOnce(t *testing.T) {
+	r, cursor := newRig(t), ""
+	r.enrol("a")
+	r.check("a", honest)
+	require.Empty(t, r.news(&cursor, r.Service))
+	r.serve(interval)
+	r.check("a", casper)
+	r.serve(interval)
+	r.check("a", honest)
+	told := r.news(&cursor, r.Service)
+	require.Len(t, told, 2)
+	require.Contains(t, told[0], "outside")
+	require.Contains(t, told[1], "confirmed")
+	r.serve(interval)
+	require.Empty(t, r.news(&cursor, r.coordinator()))
+	require.Empty(t, r.news(&cursor, r.Service))
+}

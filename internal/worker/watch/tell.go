@@ -4,7 +4,7 @@ package watch
 // census with that, and saves each page of differences in one step with what it has thereby told. The step depends on the feed's
 // head, so no change is told twice, whichever coordinators are running, and one that was not saved is found again.
 //
-// A state that comes and goes between two censuses is not told. Neither are new and service_outage, which say nothing of a
+// A state that comes and goes between two censuses is not told, but see passed.go. Neither are new and service_outage, which say nothing of a
 // server. A server of which nothing has been told is taken as confirmed, so a sound fleet has no rows here.
 
 import (
@@ -100,6 +100,9 @@ type teller struct {
 	revision uint64
 	// dueMs is when it wants the next census.
 	dueMs int64
+	// passed has what has ended since its last census, which was at lastMs.
+	passed passedProofs
+	lastMs int64
 }
 
 var sound = state.Standing{State: api.StateConfirmed}
@@ -110,8 +113,10 @@ func (s *Service) tell(ctx context.Context, t *teller, c *census) error {
 	head, _ := feedHeads.Get(snapshot, tenant)
 	revision := feedHeads.RevisionOf(snapshot, tenant)
 	// Reading all that was told of a large fleet is costly, so a coordinator that is telling of one is left to it.
-	if revision != t.revision && head != nil && s.isLarge(c.size) && c.atMs-head.AtMs < c.dueMs-c.atMs+censusLate.Milliseconds() {
-		t.told, t.dueMs = nil, c.dueMs
+	leftToAnother := revision != t.revision && head != nil && s.isLarge(c.size) && c.atMs-head.AtMs < c.dueMs-c.atMs+censusLate.Milliseconds()
+	if leftToAnother && len(t.untold(c, head)) == 0 {
+		t.told = nil
+		t.finish(c)
 		return nil
 	}
 	if revision != t.revision || t.told == nil {
@@ -119,19 +124,30 @@ func (s *Service) tell(ctx context.Context, t *teller, c *census) error {
 			return err
 		}
 	}
+	err := s.addPages(ctx, t, c, t.untold(c, head))
+	if err == nil {
+		err = s.addPages(ctx, t, c, t.differences(c))
+	}
+	switch {
+	case err == nil:
+		t.finish(c)
+	case !errors.Is(err, errOvertaken):
+		return err
+	}
+	return nil
+}
+
+func (s *Service) addPages(ctx context.Context, t *teller, c *census, all []difference) error {
 	var pause time.Duration
-	for some := range slices.Chunk(t.differences(c), pageChanges) {
+	for some := range slices.Chunk(all, pageChanges) {
 		if err := sleep.For(ctx, pause); err != nil {
 			return err
 		}
 		pause = pagePause
-		if err := s.addPage(ctx, t, c, some); errors.Is(err, errOvertaken) {
-			return nil
-		} else if err != nil {
+		if err := s.addPage(ctx, t, c, some); err != nil {
 			return err
 		}
 	}
-	t.dueMs = c.dueMs
 	return nil
 }
 
