@@ -29,12 +29,12 @@ type daily struct {
 	lost    map[uint64]bool
 }
 
-func withDaily(t *testing.T, test func(*testing.T, *daily)) {
+func withDaily(t *testing.T, test func(*daily)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		d := &daily{t: t, store: catalogtest.New()}
 		d.Service = &Service{Ledger: d, Catalog: catalog.New(d.store)}
-		test(t, d)
+		test(d)
 	})
 }
 
@@ -68,7 +68,8 @@ func (d *daily) all() *api.Usage { return d.between("", ledger.LastKey) }
 
 func TestUsageThatLacksExpiredVerdictsIsNotComplete(t *testing.T) {
 	for _, unnoted := range []bool{false, true} {
-		withDaily(t, func(t *testing.T, d *daily) {
+		withDaily(t, func(d *daily) {
+			t := d.t
 			d.expired = 3
 			if unnoted {
 				require.NoError(t, d.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
@@ -84,7 +85,8 @@ func TestUsageThatLacksExpiredVerdictsIsNotComplete(t *testing.T) {
 }
 
 func TestVerdictsThatAreCountedBeforeTheyExpireStayInTheUsage(t *testing.T) {
-	withDaily(t, func(t *testing.T, d *daily) {
+	withDaily(t, func(d *daily) {
+		t := d.t
 		require.NoError(t, d.CountUpTo(t.Context(), "north", 5))
 		d.expired = 5
 		require.True(t, d.all().Complete)
@@ -93,7 +95,8 @@ func TestVerdictsThatAreCountedBeforeTheyExpireStayInTheUsage(t *testing.T) {
 }
 
 func TestUsageIsCountedPastAnUnreadablePackAndWholeOnceThatIsBack(t *testing.T) {
-	withDaily(t, func(t *testing.T, d *daily) {
+	withDaily(t, func(d *daily) {
+		t := d.t
 		d.lost = map[uint64]bool{4: true, 5: true}
 		require.Equal(t, []api.UsageDoubt{{Cause: api.UsageUnreadable, FirstDay: "2027-01-03", LastDay: "2027-01-06"}}, d.all().Doubts)
 		require.EqualValues(t, 7, totalOf(d.all().Days))
@@ -109,7 +112,8 @@ func TestUsageIsCountedPastAnUnreadablePackAndWholeOnceThatIsBack(t *testing.T) 
 
 func TestUsageOfDaysThatWrongClocksDatedIsNotComplete(t *testing.T) {
 	for _, measured := range []bool{true, false} {
-		withDaily(t, func(t *testing.T, d *daily) {
+		withDaily(t, func(d *daily) {
+			t := d.t
 			d.store.RecordStep(t, steady.Between(1, noonMs(2), measured, noonMs(3)))
 			d.store.RecordStep(t, steady.Between(2, noonMs(7), true, noonMs(6)))
 			d.store.RecordStep(t, steady.Between(3, noonMs(9), true, noonMs(9)+time.Hour.Milliseconds()))
