@@ -24,6 +24,8 @@ const (
 	commitTimeout = 5 * time.Second
 )
 
+var errNoCoordinator = errors.New("a coordinator must take note of a force, or the replaced ledger could go on too: start one where it can reach the replicas")
+
 // An UnheardError names the coordinators that may have returned verdicts which a force would set aside. Nothing was changed.
 type UnheardError []string
 
@@ -86,11 +88,14 @@ func (c *Client) prepareForce(ctx context.Context, order entry.ForceOrder) (entr
 			return order, err
 		case reply.History == 0:
 			return order, errors.New("no replica is waiting any more")
-		case len(reply.Unheard) == 0:
+		case len(reply.Unheard) == 0 && !reply.NoCoordinator:
 			order.History, order.Best = reply.History, reply.Best
 			return order, nil
-		case time.Since(began) > marksTimeout:
+		case time.Since(began) <= marksTimeout:
+		case len(reply.Unheard) > 0:
 			return order, UnheardError(reply.Unheard)
+		default:
+			return order, errNoCoordinator
 		}
 		if err := sleep.For(ctx, tellEvery); err != nil {
 			return order, err
@@ -110,6 +115,8 @@ func (c *Client) pressForce(ctx context.Context, order entry.ForceOrder) error {
 			return err
 		case len(reply.Unheard) > 0:
 			return fmt.Errorf("coordinator %s fell silent", strings.Join(reply.Unheard, " and "))
+		case reply.NoCoordinator:
+			return errNoCoordinator
 		default:
 			return errors.New("the replicas have elected no leader")
 		}

@@ -65,7 +65,8 @@ func (n *Node) Force(order entry.ForceOrder, now time.Time) (reply entry.ForceRe
 	n.drain()
 	reply.Best = best
 	reply.Unheard, err = n.awaitedBy(order, -1)
-	if err != nil || len(reply.Unheard) > 0 || order.History == 0 {
+	reply.NoCoordinator = stuck && !n.canGiveNotice()
+	if err != nil || len(reply.Unheard) > 0 || reply.NoCoordinator || order.History == 0 {
 		return reply, err
 	}
 	if max(entry.HistoryOf(term), n.known.History) > order.History || order.Best.Behind(best) && best.History() != order.History {
@@ -166,7 +167,7 @@ func (n *Node) mayCross() bool {
 		return true
 	}
 	awaited, err := n.awaitedByWinner()
-	return err == nil && len(awaited) == 0 // After an error the next answer of a voter tries again.
+	return err == nil && len(awaited) == 0 && n.hasGivenNotice() // After an error the next answer of a voter tries again.
 }
 
 // halfForced reports whether the replica has long been able to lead but for an order.
@@ -178,6 +179,9 @@ func (n *Node) halfForcedProblem() string {
 	awaited, err := n.awaitedByWinner()
 	if err != nil {
 		return err.Error()
+	}
+	if len(awaited) == 0 {
+		return "a force was begun and did not finish: start every coordinator and replica, or run `regioncheck replica force` again"
 	}
 	return fmt.Sprintf("a force was begun and did not finish, and coordinator %s has not shown that this replica has all that it returned: "+
 		"start every coordinator and replica, or run `regioncheck replica force` again", strings.Join(awaited, " or "))

@@ -99,6 +99,8 @@ type Config struct {
 	Congested func(peer string) bool
 	// Enrolled, if set, names the coordinators in the applied catalog.
 	Enrolled func() ([]string, error)
+	// Promising, if set, reports whether the cluster version lets coordinators promise.
+	Promising func() bool
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -154,6 +156,7 @@ type Node struct {
 
 	canvass canvass
 	forcing forcing
+	notice  notice
 	heard   map[string]hearing // by coordinator
 	marked  entry.Position     // the last entry that a client has said is committed
 

@@ -24,7 +24,7 @@ const (
 //   - Who promises: every run of a coordinator that the best log lists (see needed). No other run
 //     can stand in, since its disk may be old or a copy too. The list has every enrolled coordinator, however long it has
 //     been silent, since any may have served a history that a force or a restore began.
-//   - The past: each promises that it has returned nothing beyond the best log.
+//   - The past: each promises that it has returned nothing beyond the best log, and has had no notice of a force.
 //   - The future: each raises its barrier, and keeps the generations of the majority's runs as its fence. The barrier comes
 //     down only through a leader that has dropped all earlier runs, and sends entries only to those that have too.
 //   - The term: the replica spends one that is far past any heard of, the ticket. The coordinators keep that, so that the
@@ -47,6 +47,9 @@ type proof struct {
 
 // HearPromise takes a coordinator's promise, which may have no nonce yet, and returns what it is still asked for.
 func (n *Node) HearPromise(from string, promise entry.Promise) entry.Plea {
+	if plea, due := n.giveNotice(promise); due {
+		return plea
+	}
 	r, run := &n.recovery, entry.RunOf(from, promise.Run)
 	p := &r.proof
 	var ticket uint64
@@ -226,7 +229,8 @@ func (n *Node) weighPromises(needed []entry.Run, best entry.Position) {
 	p.lacking = slices.DeleteFunc(slices.Clone(needed), func(run entry.Run) bool { return p.promises[run].Nonce != 0 })
 	p.ahead, p.ended = nil, false
 	for run, promise := range p.promises {
-		if best.Behind(promise.Mark) && !n.cfg.skipMarks {
+		replaced := entry.HistoryOf(promise.Ticket).Replaces(best.History())
+		if replaced || best.Behind(promise.Mark) && !n.cfg.skipMarks {
 			p.ahead = append(p.ahead, run)
 		}
 		if slices.Contains(namesOf(p.lacking), run.Name()) {

@@ -18,6 +18,8 @@ type ForceOrder struct {
 type ForceReply struct {
 	// Unheard names coordinators that may have returned a verdict which the force would set aside. If there are any, the order was not taken.
 	Unheard []string `json:"unheard,omitempty"`
+	// NoCoordinator says that none is in reach to take note of the force. The order was not taken.
+	NoCoordinator bool `json:"no_coordinator,omitzero"`
 	// History is one that the force could begin, if the replica is stuck. Best is the best log that it sees.
 	History History  `json:"history,omitzero"`
 	Best    Position `json:"best,omitzero"`
@@ -30,6 +32,7 @@ func JoinForceReplies(replies []ForceReply) (joined ForceReply) {
 	for _, reply := range replies {
 		joined.Unheard = append(joined.Unheard, reply.Unheard...)
 		joined.History = max(joined.History, reply.History)
+		joined.NoCoordinator = joined.NoCoordinator || reply.NoCoordinator
 		joined.Led = joined.Led || reply.Led
 		if joined.Best.Behind(reply.Best) {
 			joined.Best = reply.Best
