@@ -50,9 +50,10 @@ func TestForceBackupAndRestore(t *testing.T) {
 	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
 	await(3, "waiting to hear from replica-3, or for proof from coordinator coordinator-1 ", "replica", "status", "--credentials", credentials)
 	await(3, "is waiting for replica-3.", "replica", "force", "--credentials", credentials)
-	require.NoError(t, try(0, "goes on without replica-3",
-		"replica", "force", "--credentials", credentials, "--accept-loss", "--without-coordinator", "coordinator-1"))
+	force := []string{"replica", "force", "--credentials", credentials, "--accept-loss", "--without-coordinator", "coordinator-1"}
+	require.NoError(t, try(1, "a coordinator must take note of a force", force...))
 	require.NoError(t, lab.Heal(scenario.Kill, "coordinator-1"))
+	await(0, "goes on without replica-3", force...)
 	await(0, "CONFIRMED", check...)
 
 	// And if the replica has lost its data.
