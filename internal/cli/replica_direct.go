@@ -170,7 +170,8 @@ replicas hold are lost. Verdicts that no replica or coordinator knows to be comm
 never signed: if there are any, every coordinator must run or be given up by name. Every erasure on the
 list of a replica that answers is applied. Open challenges expire and each tenant's sequence numbers
 jump, so that nothing is given twice. A majority of the replicas must answer, and none may have a leader.
-The command succeeds once they have elected one. Without --accept-loss, this only says who is waiting for whom.`,
+The command succeeds once they have elected one. Without --accept-loss, this only says who is waiting for whom,
+and whether the archive's backup has more than they do.`,
 		Example: "  regioncheck replica force --credentials /var/lib/regioncheck-ledger --accept-loss",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -197,6 +198,11 @@ The command succeeds once they have elected one. Without --accept-loss, this onl
 			}
 			lines = append(lines, fmt.Sprintf("%s (%d verdicts on its disk) %s %s.", m.Name, m.Verdicts, state, strings.Join(missing, ", ")))
 		}
+		if len(stuck) > 0 {
+			if err := warnOfBackup(cmd, replicas); err != nil {
+				return err
+			}
+		}
 		if accept && len(names) > 0 {
 			if err := force(cmd.Context(), replicas, names, without); err != nil {
 				return err
@@ -216,6 +222,18 @@ func force(ctx context.Context, replicas *ledger.Client, names []string, without
 	err := replicas.ForceRecovery(ctx, names, without)
 	if unheard, ok := errors.AsType[ledger.UnheardError](err); ok {
 		return cmp.Or(without.check(unheard, "run this again"), err)
+	}
+	return err
+}
+
+func warnOfBackup(cmd *cobra.Command, replicas *ledger.Client) error {
+	found, err := replicas.HearBackup(cmd.Context())
+	switch {
+	case found.HasMore():
+		fmt.Fprintln(cmd.ErrOrStderr(), "The archive's backup has verdicts or changes that these replicas lack, and a force gives them up. "+
+			"To keep them, restore the folder that 'regioncheck backup fetch' makes instead.")
+	case !found.Read && found.Failure != "":
+		fmt.Fprintf(cmd.ErrOrStderr(), "The archive's backup may have verdicts that these replicas lack, and could not be compared: %s\n", found.Failure)
 	}
 	return err
 }

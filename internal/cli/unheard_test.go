@@ -59,7 +59,11 @@ func newBlackout(t *testing.T, onBoth bool) *blackout {
 }
 
 func (b *blackout) coordinator(disk vfs.FS) (c *ledger.Client, stop func()) {
-	c = ledger.NewClient(b.Authority.Issue(identity.Coordinator, "c1"), b.Addrs())
+	return b.start("c1", disk)
+}
+
+func (b *blackout) start(name string, disk vfs.FS) (c *ledger.Client, stop func()) {
+	c = ledger.NewClient(b.Authority.Issue(identity.Coordinator, name), b.Addrs())
 	stopKeeping, err := c.KeepMarks(disk, "/"+ledger.MarksFile, slog.Default())
 	require.NoError(b.t, err)
 	stop = func() {
@@ -108,11 +112,14 @@ func TestAForceWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
 	})
 	simtest.Run(t, "or is given up", func(t *testing.T) {
 		b := newBlackout(t, false)
+		require.ErrorContains(t, b.force("c1"), "a coordinator must take note")
+		b.start("c2", vfs.NewMem())
 		require.NoError(t, b.force("c1"))
 		require.False(t, b.hasTheVerdict())
 	})
 	simtest.Run(t, "unless a majority has the verdict", func(t *testing.T) {
 		b := newBlackout(t, true)
+		b.start("c2", vfs.NewMem())
 		require.NoError(t, b.force())
 		require.True(t, b.hasTheVerdict())
 	})

@@ -49,7 +49,7 @@ func (c *Client) ForceRecovery(ctx context.Context, stuck, withoutCoordinators [
 		if m.Excluded {
 			continue
 		}
-		if m.Supports < min(version.V3, version.Newest) {
+		if !takesOrders(m) {
 			return fmt.Errorf("nothing was changed: %s runs an earlier release, whose force can lose verdicts: start it with this program", m.Name)
 		}
 		order.With = append(order.With, m.Name)
@@ -62,6 +62,28 @@ func (c *Client) ForceRecovery(ctx context.Context, stuck, withoutCoordinators [
 	}
 	return c.awaitFollowers(ctx, order)
 }
+
+// HearBackup has the replicas commit whatever the archive's backup confirms, so that a force does not set it aside. It returns
+// what they found. It needs a replica's identity.
+func (c *Client) HearBackup(ctx context.Context) (entry.BackupFinding, error) {
+	status, err := c.AwaitStatus(ctx)
+	if err != nil {
+		return entry.BackupFinding{}, err
+	}
+	order := entry.ForceOrder{HearBackup: true}
+	for _, m := range status.Members {
+		if m.Up && !m.Excluded && takesOrders(m) {
+			order.With = append(order.With, m.Name)
+		}
+	}
+	reply, err := c.sendOrder(ctx, order)
+	if err != nil && reply.Backup.Failure == "" {
+		reply.Backup.Failure = err.Error()
+	}
+	return reply.Backup, nil
+}
+
+func takesOrders(m Member) bool { return m.Supports >= min(version.V3, version.Newest) }
 
 // survivors returns the replicas that answer, which must include the named ones.
 func (c *Client) survivors(ctx context.Context, names []string) ([]Member, error) {

@@ -112,10 +112,12 @@ func TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt(t *testing.
 		s.Client().Close()
 
 		n.Disk, n.Credentials = old.Disk, old.Credentials
+		s.archive.Fault.Store(new(archiveIsDown)) // Otherwise the recovery's backup would stop this ledger.
 		n.Start()
 		c := s.NewClient(identity.Coordinator)
 		setDays(t, c, true, "north", 2)
 		save(t, c, proposal(c, "north", forgotten))
+		s.archive.Fault.Store(nil)
 		status, err := c.Status(patient(t))
 		require.NoError(t, err)
 		s.takeArchive(status.Members[0])

@@ -148,6 +148,12 @@ func (n *Node) commitUpTo(index uint64) {
 // crossing reports whether an election in the term is for a later history than the log's.
 func (n *Node) crossing(term uint64) bool { return entry.HistoryOf(term).Replaces(n.last.History()) }
 
+// Last returns the end of the log.
+func (n *Node) Last() entry.Position { return n.last }
+
+// Confirmed returns the last index that a force would keep of this log.
+func (n *Node) Confirmed() uint64 { return n.confirmed() }
+
 // confirmed returns the last index of the log that any replica is known to have committed.
 func (n *Node) confirmed() uint64 {
 	index := max(n.commit, n.final(), n.markedIndex())

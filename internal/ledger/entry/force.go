@@ -9,6 +9,8 @@ type ForceOrder struct {
 	With []string `json:"with"`
 	// WithoutCoordinators names those whose marks the operator has given up.
 	WithoutCoordinators []string `json:"without_coordinators,omitempty"`
+	// HearBackup asks only for ForceReply.Backup, before the other steps.
+	HearBackup bool `json:"hear_backup,omitzero"`
 	// History is the one to begin, and Best the best log that any replica saw in the first step.
 	History History  `json:"history,omitzero"`
 	Best    Position `json:"best,omitzero"`
@@ -25,6 +27,28 @@ type ForceReply struct {
 	Best    Position `json:"best,omitzero"`
 	// Led says that it has a leader in the order's history.
 	Led bool `json:"led,omitzero"`
+
+	Backup BackupFinding `json:"backup,omitzero"`
+}
+
+// A BackupFinding compares the replicas' logs with the backup in the archive.
+type BackupFinding struct {
+	// End is the index of the backup's last verdict or change, and Confirmed the last that a force would keep.
+	End       uint64 `json:"end,omitzero"`
+	Confirmed uint64 `json:"confirmed,omitzero"`
+	// Read says that a replica has read the archive, and Failure why one could not.
+	Read    bool   `json:"read,omitzero"`
+	Failure string `json:"failure,omitzero"`
+}
+
+// HasMore reports whether a force would give up something that the backup has.
+func (f BackupFinding) HasMore() bool { return f.End > f.Confirmed }
+
+func (f BackupFinding) join(other BackupFinding) BackupFinding {
+	return BackupFinding{
+		End: max(f.End, other.End), Confirmed: max(f.Confirmed, other.Confirmed),
+		Read: f.Read || other.Read, Failure: max(f.Failure, other.Failure),
+	}
 }
 
 // JoinForceReplies returns what the replicas say between them.
@@ -33,6 +57,7 @@ func JoinForceReplies(replies []ForceReply) (joined ForceReply) {
 		joined.Unheard = append(joined.Unheard, reply.Unheard...)
 		joined.History = max(joined.History, reply.History)
 		joined.NoCoordinator = joined.NoCoordinator || reply.NoCoordinator
+		joined.Backup = joined.Backup.join(reply.Backup)
 		joined.Led = joined.Led || reply.Led
 		if joined.Best.Behind(reply.Best) {
 			joined.Best = reply.Best

@@ -49,6 +49,7 @@ type engine struct {
 	lacks      lacks
 	settling   settling
 	listing    listing
+	witnessing witnessing
 	// told is the latest mark that a coordinator gave before it could be served, until the log is known to have it.
 	told atomic.Pointer[entry.Mark]
 
@@ -177,6 +178,7 @@ func (e *engine) run() error {
 	e.users.Go(e.archiveLoop)
 	e.users.Go(e.archivedListLoop)
 	e.users.Go(e.claimLoop)
+	e.users.Go(e.witnessLoop)
 	e.users.Go(e.shipLoop)
 	e.users.Go(e.spreadLoop)
 	e.users.Go(e.scrubLoop)

@@ -24,6 +24,13 @@ func (e *engine) force(c *call, request []byte) ([]byte, error) {
 	if json.Unmarshal(request, &order) != nil {
 		return nil, entry.ErrInvalid
 	}
+	if order.HearBackup {
+		found, err := e.hearBackup(c)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(entry.ForceReply{Backup: found})
+	}
 	if err := e.canvass(c, order.With); err != nil {
 		return nil, err
 	}

@@ -296,6 +296,9 @@ func (r *Replica) member() entry.Member {
 		if m.Problem == "" && len(e.lacking()) > 0 {
 			m.Problem = errLacks.Error()
 		}
+		if record, _, err := e.store.ArchiveRecord(); err == nil && m.Problem == "" && e.behindBackup(record) {
+			m.Problem = errBehindBackup.Error()
+		}
 	})
 	if !m.Leads { // These are the ones that it could not commit with if it led.
 		m.Behind = r.peers.unheard()

@@ -19,6 +19,13 @@ func (e *engine) hearMarks(c *call, request []byte) ([]byte, error) {
 	if r.Close() != nil || len(own) > rpc.MaxMarks || len(others) > rpc.MaxMarks {
 		return nil, entry.ErrInvalid
 	}
+	e.tell(slices.Concat(own, others))
+	e.confirmMarks(own, others, func() { e.node.NoteHeard(c.from, own) })
+	return nil, nil
+}
+
+// confirmMarks gives the node one witness's own marks, in order, and those that it has from others. It calls then in the same turn.
+func (e *engine) confirmMarks(own, others []entry.Mark, then func()) {
 	// Two of one client's marks in one term are from one leader, even if a rollback has used that term again.
 	var beyond []entry.Mark
 	for i := 1; i < len(own); i++ {
@@ -29,7 +36,6 @@ func (e *engine) hearMarks(c *call, request []byte) ([]byte, error) {
 			beyond = append(beyond, own[i])
 		}
 	}
-	e.tell(slices.Concat(own, others))
 	e.post(func() {
 		for _, mark := range slices.Concat(own, others) {
 			e.node.HearMark(mark)
@@ -37,9 +43,8 @@ func (e *engine) hearMarks(c *call, request []byte) ([]byte, error) {
 		for _, mark := range beyond {
 			e.node.HearCommitBeyond(mark.Position)
 		}
-		e.node.NoteHeard(c.from, own)
+		then()
 	})
-	return nil, nil
 }
 
 // settle is how long a replica serves nobody once it has opened its data folder. Coordinators that are in reach connect well within it.

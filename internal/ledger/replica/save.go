@@ -35,7 +35,7 @@ type saveRequest struct {
 
 // saveAtOnce starts a coordinator's request to save, unless a check that comes before every request would have to wait.
 func (e *engine) saveAtOnce(f rpc.Frame, reply func([]byte, error)) (started bool) {
-	if !e.repaid.Load() || e.store.Mark().Index == 0 || e.forks.err() != nil || e.lacks.mark.Load() != nil || e.told.Load() != nil || !e.settling.over() {
+	if !e.repaid.Load() || e.store.Mark().Index == 0 || e.forks.err() != nil || e.lacks.mark.Load() != nil || e.told.Load() != nil || !e.settling.over() || !e.witnessed() {
 		return false
 	}
 	for _, mark := range f.Marks {

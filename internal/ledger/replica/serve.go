@@ -226,6 +226,9 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 				err = fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
 				return
 			}
+			if err = e.awaitWitness(c); err != nil {
+				return
+			}
 			if err = e.repay(); err != nil {
 				return
 			}

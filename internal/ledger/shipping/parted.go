@@ -33,6 +33,12 @@ func (s series) termOf(elections uint64) uint64 { return s.history.FirstTerm() -
 
 // CheckLog returns store.ErrParted if what was backed up under the claim has entries that the leader's log lacks.
 func (l Leader) CheckLog(ctx context.Context, claim pack.Claim) error {
+	claimed := series{turn: max(claim.Turn, 1), history: claim.History}
+	return l.checkShipped(ctx, func(o object) bool { return o.compare(claimed) == 0 })
+}
+
+// checkShipped returns store.ErrParted if an object that counts ends with an entry which the leader's log lacks.
+func (l Leader) checkShipped(ctx context.Context, counts func(object) bool) error {
 	r := Reader{archive: l.Archive}
 	if err := r.list(ctx); err != nil {
 		return err
@@ -40,8 +46,7 @@ func (l Leader) CheckLog(ctx context.Context, claim pack.Claim) error {
 	if l.Confirm() != nil { // Otherwise it has now applied all that its own ledger had shipped.
 		return store.ErrBehind
 	}
-	claimed := series{turn: max(claim.Turn, 1), history: claim.History}
-	shipped := r.listed.where(func(o object) bool { return o.compare(claimed) == 0 && o.kind != kindRows && o.last > 0 })
+	shipped := r.listed.where(func(o object) bool { return counts(o) && o.kind != kindRows && o.last > 0 })
 	slices.SortFunc(shipped, func(a, b object) int { return cmp.Compare(b.last, a.last) })
 	for _, o := range shipped {
 		fits, err := l.fits(o)
@@ -64,14 +69,19 @@ func (l Leader) CheckLog(ctx context.Context, claim pack.Claim) error {
 
 func (o object) stamped() bool { return o.kind == kindPiece && o.rev != 0 }
 
+// mark names a stamped piece's last entry.
+func (o object) mark() entry.Mark {
+	last := entry.Position{Term: o.termOf(o.rev >> timeBits), Index: o.last}
+	return entry.Mark{Position: last, TimeMs: int64(o.rev & (1<<timeBits - 1))}
+}
+
 // fits reports whether the leader's log has an object's last entry, as far as its name tells.
 func (l Leader) fits(o object) (bool, error) {
 	if o.last > l.Store.Applied().Index {
 		return false, nil
 	}
 	if o.stamped() {
-		last := entry.Position{Term: o.termOf(o.rev >> timeBits), Index: o.last}
-		return l.Store.Honours(entry.Mark{Position: last, TimeMs: int64(o.rev & (1<<timeBits - 1))})
+		return l.Store.Honours(o.mark())
 	}
 	term, err := l.Store.Term(o.last)
 	return term <= o.termOf(o.term), err

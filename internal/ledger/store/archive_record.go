@@ -25,6 +25,9 @@ type ArchiveRecord struct {
 	BehindSinceMs int64 `json:"behind_since_ms,omitzero"`
 	// ListRead is the last restore or force after which the ledger has taken what it lacked from the archive's list.
 	ListRead entry.History `json:"list_read,omitzero"`
+	// ComparedIn is the last epoch in which the log had all that the backup has. LackedIn is the term in which it was found not to, or 0.
+	ComparedIn uint64 `json:"compared_in,string,omitzero"`
+	LackedIn   uint64 `json:"lacked_in,string,omitzero"`
 	// Watch is the last wait for the holder of an earlier epoch to stand still.
 	Watch HolderWatch `json:"watch,omitzero"`
 }
