@@ -121,7 +121,7 @@ func (r *recovering) readFlags(a *app, cmd *cobra.Command) (err error) {
 }
 
 func requireStopped(cmd *cobra.Command, replicas *ledger.Client) error {
-	if _, err := replicaStatus(cmd, replicas); err == nil || errors.As(err, new(rpc.OtherVersionError)) {
+	if _, err := replicaStatus(cmd, replicas); err == nil || errors.Is(err, ledger.ErrOnlySpares) || errors.As(err, new(rpc.OtherVersionError)) {
 		return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
 	}
 	return nil

@@ -184,17 +184,10 @@ func (c *Client) checkIn(ctx context.Context, k *keptMarks) {
 		case <-ctx.Done():
 			return
 		}
-		request := entry.CheckIn{Name: c.id.Name, Number: c.run(), Kept: k.latest().Position}
-		b.mu.Lock()
-		request.Ticket, request.Fence = b.ticket, b.fence
-		if b.passed != b.raised {
-			request.Barrier = b.raised
-		}
-		b.mu.Unlock()
 		if !b.wanted.Load() {
 			continue
 		}
-		_, _, err := c.try(ctx, rpc.KindCheckIn, request.Append(nil))
+		err := c.checkInOnce(ctx, k)
 		switch pause = tellEvery; {
 		case errors.Is(err, rpc.ErrElsewhere): // It has paused already.
 			pause = 0
@@ -205,25 +198,24 @@ func (c *Client) checkIn(ctx context.Context, k *keptMarks) {
 	}
 }
 
+func (c *Client) checkInOnce(ctx context.Context, k *keptMarks) error {
+	b := &k.barrier
+	request := entry.CheckIn{Name: c.id.Name, Number: c.run(), Kept: k.latest().Position}
+	b.mu.Lock()
+	request.Ticket, request.Fence = b.ticket, b.fence
+	if b.passed != b.raised {
+		request.Barrier = b.raised
+	}
+	b.mu.Unlock()
+	_, _, err := c.try(ctx, rpc.KindCheckIn, request.Append(nil))
+	return err
+}
+
 // anyJoining reports whether this coordinator, or another, is waiting to serve.
 func (c *Client) anyJoining(b *barrier) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return !c.open(b) || slices.ContainsFunc(b.list.Members, func(m entry.Listed) bool { return m.Joining })
-}
-
-// cover returns nil once a reply that counts has been at or past another client's mark, which must have been required.
-func (c *Client) cover(ctx context.Context, mark entry.Mark) error {
-	b := c.guard()
-	if b == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, hungAfter)
-	defer cancel()
-	return c.awaitCheckIns(ctx, b, nil, func() bool {
-		required, _ := c.memory.recall()
-		return !slices.Contains(required[1:], mark) && c.mayServe(b.list)
-	})
 }
 
 // appendNote appends the note of PromisesFile. At cluster version 1 that is nothing.

@@ -48,8 +48,7 @@ func TestAReplyCountsOnlyIfNoRecoveryCanHaveOverlookedIt(t *testing.T) {
 	require.Error(t, checkIn(2, 1, 1, serving), "nothing was committed after the promise")
 	require.True(t, held())
 	workers := entry.Mark{Position: at(6)}
-	c.memory.require(workers)
-	require.Error(t, c.cover(over, workers), "a worker's answer waits too")
+	require.Error(t, c.catchUpWith(over, &k.barrier, workers), "a worker's answer waits too")
 	require.NoError(t, checkIn(2, 2, 1, serving))
 	require.False(t, held())
 

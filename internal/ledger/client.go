@@ -36,6 +36,8 @@ type Client struct {
 	servedIn atomic.Uint64
 	// hearsMost is GuardPromises's.
 	hearsMost atomic.Pointer[func(context.Context) bool]
+	// lost is AsWorker's.
+	lost atomic.Pointer[func()]
 	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.
 	answered atomic.Bool
 	// hinderedAt is when its own route or disk was last seen to be slow.

@@ -35,29 +35,6 @@ func TestKnownARestartBesideADeadReplicaNeedsEveryCoordinatorsProcess(t *testing
 	}
 }
 
-func TestKnownAWorkerThatReadAGivenUpEntryStopsTheLedger(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
-		worker := cluster.Client()
-		leader, followers := cluster.Roles()
-		putBack := copyMachines(followers[0])
-		followers[1].Kill()
-		save(t, worker, proposal(worker, "north", "never returned"))
-		leader.Kill()
-		worker.Close() // It stalls, and wakes below with what it knew.
-		putBack()
-		followers[1].Start()
-		_, err := coordinator.Head(patient(t), "north")
-		require.NoError(t, err)
-		woken := cluster.NewClient(identity.Coordinator)
-		woken.TakeMemoryOf(worker)
-		_, err = woken.Head(within(t, 2*time.Second), "north")
-		require.Error(t, err)
-		_, err = coordinator.Head(within(t, 5*time.Second), "north")
-		knowntest.Fails(t, "stalled-worker-stops-ledger", func(t require.TestingT) { require.NoError(t, err) })
-	})
-}
-
 func TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		cluster := ledgertest.Start(t, 3)

@@ -26,7 +26,36 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return c.statusWithin(ctx, statusTimeout)
 }
 
+// ErrOnlySpares means that no replica which answers knows the members.
+var ErrOnlySpares = errors.New("only a spare answers, which is no member of the ledger yet")
+
+// statusWithin takes no spare's guess for the members. It gives those the time of a busy machine instead.
 func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Status, error) {
+	var guessed bool
+	for began := time.Now(); ; guessed = true {
+		status, err := c.askAll(ctx, timeout)
+		switch {
+		case slices.ContainsFunc(status.Members, func(m Member) bool { return m.Up && !m.StandsBy }):
+			return c.withoutGuesses(ctx, status, timeout)
+		case !guessed && !slices.ContainsFunc(status.Members, standsBy):
+			return status, err
+		case time.Since(began) > answerTimeout || c.pause(ctx, nil) != nil:
+			return Status{}, ErrOnlySpares
+		}
+	}
+}
+
+func standsBy(m Member) bool { return m.StandsBy && !m.Learner }
+
+// withoutGuesses asks again if a spare's guess has led to a member, which has told the membership by now.
+func (c *Client) withoutGuesses(ctx context.Context, status Status, timeout time.Duration) (Status, error) {
+	if slices.ContainsFunc(status.Members, standsBy) {
+		return c.askAll(ctx, timeout)
+	}
+	return status, nil
+}
+
+func (c *Client) askAll(ctx context.Context, timeout time.Duration) (Status, error) {
 	replicas, err := c.replicas(ctx, timeout)
 	if err != nil {
 		return Status{}, err

@@ -30,6 +30,9 @@ func (c *Client) tellMarks() {
 			return
 		}
 		own, others := c.memory.all()
+		if c.lost.Load() != nil {
+			own = nil
+		}
 		marks := entry.AppendMarks(entry.AppendMarks(nil, own), others)
 		if link, kind, _ := c.route(rpc.KindMarks); link != nil && (!c.answered.Load() || c.Absent()) {
 			link.Send(kind, marks)

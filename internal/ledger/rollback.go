@@ -122,17 +122,17 @@ func (c *Client) Require(encoded []byte) {
 	}
 }
 
-// RequireAndKeep is Require, and returns nil once the mark is on disk, as a save's is.
+// RequireAndKeep takes a worker's OwnMark, and returns nil once that or one that stands for it is on disk, as a save's is.
 func (c *Client) RequireAndKeep(ctx context.Context, encoded []byte) error {
 	mark, ok := decodeMark(encoded)
 	if !ok {
 		return nil
 	}
+	if b := c.guard(); b != nil {
+		return c.vouch(ctx, b, mark)
+	}
 	if !c.memory.passed(mark) {
 		c.memory.require(mark)
-	}
-	if err := c.cover(ctx, mark); err != nil {
-		return err
 	}
 	return c.keepTold(ctx, mark)
 }
@@ -171,10 +171,10 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 		defer cancel()
 	}
 	marks, _ := c.memory.recall()
-	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: marks, Payload: payload})
+	sent := c.framed(ctx, marks)
+	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: sent, Payload: payload})
 	if errors.Is(err, rpc.ErrRolledBack) {
-		c.memory.refuse()
-		return nil, rpc.ErrElsewhere
+		return nil, c.refused(sent)
 	}
 	// A ledger that is asked for its time may be a rollback, whose mark would make the client refuse the newer disks.
 	if len(reply.Marks) == 0 || direct == rpc.KindTime {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 )
 
@@ -121,5 +122,34 @@ func TestSlowDisksElectALeaderAtTheFirstTry(t *testing.T) {
 		// Two votes, the leader's first entry and the save are synced in turn. Little else may take time.
 		assert.Less(t, longestSave(t, cluster, time.Second), 4*write+50*time.Millisecond)
 		assert.Equal(t, term+1, latestLeadersTerm(t, cluster.Leader()))
+	})
+}
+
+// This is what a spare is called for: see takesNoPart in worker/admin.
+func TestAReplicaWhoseDiskHangsSaysThatItTakesNoPart(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.Client()
+		leader, followers := cluster.Roles()
+		members := func() map[string]ledger.Member {
+			status, err := c.Status(patient(t))
+			require.NoError(t, err)
+			byName := map[string]ledger.Member{}
+			for _, m := range status.Members {
+				byName[m.Name] = m
+			}
+			return byName
+		}
+		slowSyncs(followers[0], 2*time.Minute)
+		save(t, c, proposal(c, "north", "ann"))
+		time.Sleep(time.Minute)
+		hung := members()[followers[0].Name]
+		require.Contains(t, hung.Problem, "the disk hangs")
+		require.True(t, hung.Recovering)
+		require.Contains(t, members()[leader.Name].Behind, hung.Name)
+
+		followers[0].Fault.Store(nil)
+		time.Sleep(2 * time.Minute)
+		require.Empty(t, members()[hung.Name].Problem)
 	})
 }

@@ -8,6 +8,5 @@
 
 **Test.** `TestStatusDoesNotTakeTheMembersFromASpareThatAnswersFirst`.
 
-**Open.** A second tester (a model) paused all members for 0.8 s, and `replica status` took the spare's guess again, in 8 runs of 8. A force of it was refused, and nothing was lost.
-
-`TestKnownStatusTakesNoSparesGuessWhileTheMembersPause` shows that, and is expected to fail.
+**A second tester** (a model) paused all members for 0.8 s, and `replica status` took the spare's guess again, in 8 runs of 8. The first fix had only waited longer.
+A spare now says that it stands by, and its guess is never listed. If no member answers, the command says that only a spare does. The test is `TestStatusTakesNoSparesGuessWhileTheMembersPause`.

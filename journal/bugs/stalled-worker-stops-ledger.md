@@ -1,4 +1,4 @@
-# A worker that read a given-up entry stops the ledger
+# A worker that read a given-up entry stopped the ledger
 
 **Found by** an independent tester (a model), on a cluster.
 
@@ -6,6 +6,11 @@
 
 **Cause.** A promise does not cover the worker's marks, and a leader that lacks any mark refuses everybody.
 
-**Open.** A cure needs marks that refuse only their bearer, and a worker that restarts when it is refused. It was not tried.
+**Fix.** No answer of a worker's leaves its coordinator until that has a mark which covers it. So a worker's marks are now sent as tentative, and a leader that lacks one refuses only that request.
+The worker then starts again, and its answer under way is retry-later.
 
-**Test.** `TestKnownAWorkerThatReadAGivenUpEntryStopsTheLedger` is expected to fail.
+**Cost.** A coordinator checks in once for each answer that its own mark does not yet cover. Such answers used to share a check-in.
+
+**Wrong guess.** That it was enough to end the worker at each promise. One that is not stalled tells the replicas its mark first.
+
+**Test.** `TestAWorkerThatReadAGivenUpEntryStopsOnlyItself`.

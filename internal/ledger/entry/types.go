@@ -203,6 +203,8 @@ type Member struct {
 	Unheard []string `json:"unheard,omitempty"`
 	// HalfForced says that a force was begun, and cannot finish by itself.
 	HalfForced bool `json:"half_forced,omitzero"`
+	// StandsBy says that it is a spare which no ledger has called on, and so can only guess at the members.
+	StandsBy bool `json:"stands_by,omitzero"`
 	// Packed is the last entry that has left its log.
 	Packed uint64 `json:"packed,omitzero"`
 	// Purging counts the erasures and expiries whose data it may still store.

@@ -76,6 +76,7 @@ func (c *Cluster) NewNode() *Node {
 func (c *Cluster) NewSpare() *Node {
 	n := c.NewNode()
 	n.founders = c.founders
+	n.spare = func() bool { return true }
 	return n
 }
 

@@ -112,7 +112,7 @@ func (n *Node) Start() {
 	}))
 	n.Metrics = prometheus.NewRegistry()
 	r, err := replica.Start(replica.Config{
-		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger, Metrics: n.Metrics, OnlyRevokes: n.OnlyRevokes,
+		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Spare: n.spare, Log: n.logger, Metrics: n.Metrics, OnlyRevokes: n.OnlyRevokes,
 		FS: faulty, Credentials: "/", CredentialsFS: credentials, SegmentSize: uint32(min(segmentSize, cmp.Or(n.Window/4, segmentSize))),
 		Window: n.Window, Archive: n.Archive, BackupKey: n.BackupKey, ScrubEvery: cmp.Or(n.ScrubEvery, 50*time.Millisecond), Settle: max(n.Settle, 1),
 		Coordinators: func(replica.Scan) ([]string, error) { return slices.Clone(n.Coordinators), nil },

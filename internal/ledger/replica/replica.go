@@ -271,6 +271,8 @@ func (r *Replica) currentStatus() consensus.Status {
 	return status
 }
 
+var errHangs = errors.New("the disk hangs: mend it, or see `regioncheck replica replace`")
+
 // member is the replica's account of itself.
 func (r *Replica) member() entry.Member {
 	status := r.currentStatus()
@@ -281,11 +283,14 @@ func (r *Replica) member() entry.Member {
 	}
 	replica, _ := status.View.Replica(m.Name)
 	m.Learner = replica.Learner
+	m.StandsBy = r.standsBy()
+	var hangs bool
 	problem := r.use(func(e *engine) {
 		applied := e.store.Applied()
 		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
 		own, _ := ask(e, func() entry.Member {
 			m.Unpromised, m.MarksAhead = e.node.Unproven()
+			hangs = e.syncs.hangs()
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped
 		m.Packed, m.ArchiveProblem = e.store.Snapshot().Index, e.archiveProblem()
@@ -308,6 +313,9 @@ func (r *Replica) member() entry.Member {
 	}
 	if forked := r.forks.err(); forked != nil {
 		m.Problem = forked.Error()
+	}
+	if hangs {
+		problem = errHangs
 	}
 	if problem != nil {
 		m.Problem, m.Recovering = problem.Error(), true

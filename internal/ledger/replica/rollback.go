@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,16 @@ func (e *engine) awaitMarks(c *call, marks []entry.Mark) error {
 
 // honour returns nil if this ledger may serve a client that has been told of a mark.
 func (e *engine) honour(seen entry.Mark) error {
+	err := e.has(seen)
+	if errors.Is(err, rpc.ErrRolledBack) {
+		e.noteLacking(seen)
+		e.post(func() { e.node.Replaced(seen.History()) })
+	}
+	return err
+}
+
+// has returns rpc.ErrRolledBack if the ledger lacks a mark, and draws no conclusion from that.
+func (e *engine) has(seen entry.Mark) error {
 	if e.store.Mark().Index == 0 {
 		return elsewhere(consensus.ErrNotLeader) // no reply could be marked until a leader's first command
 	}
@@ -107,7 +118,5 @@ func (e *engine) honour(seen entry.Mark) error {
 	if err := e.repairing(look); err != nil || honoured {
 		return err
 	}
-	e.noteLacking(seen)
-	e.post(func() { e.node.Replaced(seen.History()) })
 	return rpc.ErrRolledBack
 }

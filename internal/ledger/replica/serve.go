@@ -208,7 +208,7 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 		return nil, fmt.Errorf("%w: a %s may not make a request of kind %d", entry.ErrInvalid, role, f.Kind)
 	}
 	problem := r.use(func(e *engine) {
-		marks := f.Marks
+		marks, tentative := rpc.SplitMarks(f.Marks)
 		forLeader := role == identity.Coordinator && f.Kind != rpc.KindMarks && f.Kind != rpc.KindPromise
 		if f.Kind == rpc.KindApplied || forLeader {
 			if err = e.awaitMarks(c, marks); err != nil {
@@ -218,6 +218,11 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 		}
 		for _, mark := range marks {
 			if err = e.honour(mark); err != nil {
+				return
+			}
+		}
+		if tentative.Index != 0 {
+			if err = e.has(tentative); err != nil {
 				return
 			}
 		}

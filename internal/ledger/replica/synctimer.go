@@ -12,6 +12,8 @@ const (
 	syncSamples = 13
 	// slowSync is more than load can add to that median. Below it only the least of late counts.
 	slowSync = 60 * time.Millisecond
+	// hungAfter is how long a batch of writes may take before the disk counts as failed.
+	hungAfter = 30 * time.Second
 )
 
 // syncTimer measures how long the disk takes over a batch of writes. It leaves out their wait for the batch before, which is
@@ -39,6 +41,8 @@ func (t *syncTimer) done(writes int, hadEntries bool) {
 	t.open -= writes
 	t.beganAt = time.Now()
 }
+
+func (t *syncTimer) hangs() bool { return t.open > 0 && time.Since(t.beganAt) > hungAfter }
 
 func (t *syncTimer) sample(tick int) {
 	took := t.last
