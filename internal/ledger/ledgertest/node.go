@@ -67,6 +67,7 @@ type Node struct {
 	identity *identity.Identity
 	founders map[string]string
 	founder  func() bool
+	spare    func() bool
 	door     *door
 	logger   *slog.Logger
 	log      lockedBuffer
