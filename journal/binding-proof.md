@@ -44,11 +44,11 @@ Each start of a coordinator writes one more entry. In return, a coordinator that
 
 ## What is left
 
-The verifiers' part is not in the model, and is not exact. Their marks are up to a second old. So if a replica and a coordinator both run twice, the coordinator's copy starts beside the replica's original,
-and most verifiers change sides within that second, both sides can return verdicts. They can too if the copy takes a coordinator for its witness that cannot reach the original's side.
+The verifiers' part is not in the model. It [no longer depends on the age of their marks](bugs/verifiers-change-sides.md), but is not exact: if a replica and a coordinator both run twice, both sides can return verdicts
+if the coordinator's copy takes another coordinator for its witness just before a partition parts them, or if the verifiers restart as they change sides.
 A coordinator whose disk is lost just after its promise is like such a copy.
 
-A ledger that `recover` makes can have new coordinators, which the old ledger's proof does not ask. Nor does a proof learn of [a force that no coordinator has seen](bugs/unserved-force-beside-a-proof.md).
+A ledger that `recover` makes can have new coordinators, which the old ledger's proof does not ask. A force [must reach a coordinator first](bugs/unserved-force-beside-a-proof.md).
 
 ## Wrong guesses
 

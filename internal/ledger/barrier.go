@@ -29,6 +29,8 @@ type barrier struct {
 	mu sync.Mutex
 	// raised counts the start and the promises, and passed is how many of them a commit has followed.
 	raised, passed uint64
+	// untold is set from a promise beside an absent replica, until most verifiers have a mark from after it.
+	untold bool
 	// list is at or past that of every mark that has been noted. It and the pledge are kept with the marks.
 	list entry.Coordinators
 	pledge
@@ -57,7 +59,9 @@ func (c *Client) mayServe(list entry.Coordinators) bool {
 }
 
 // open reports whether requests may go. It needs the barrier's lock.
-func (c *Client) open(b *barrier) bool { return b.passed == b.raised && c.mayServe(b.list) }
+func (c *Client) open(b *barrier) bool {
+	return b.passed == b.raised && !b.untold && c.mayServe(b.list)
+}
 
 func (b *barrier) pledged() pledge {
 	b.mu.Lock()
@@ -70,7 +74,7 @@ func (c *Client) awaitCheckIns(ctx context.Context, b *barrier, abort <-chan str
 	b.wanted.Store(true)
 	for first := true; ; first = false {
 		b.mu.Lock()
-		over, changed, list := done(), b.changed, b.list
+		over, changed, list, untold := done(), b.changed, b.list, b.untold && b.passed == b.raised
 		b.mu.Unlock()
 		if over {
 			return nil
@@ -87,6 +91,9 @@ func (c *Client) awaitCheckIns(ctx context.Context, b *barrier, abort <-chan str
 		case <-ctx.Done():
 			if slices.ContainsFunc(list.Members, func(m entry.Listed) bool { return m.Name == c.id.Name && m.Joining }) {
 				return fmt.Errorf("this coordinator is new, and can serve once every replica runs, or an earlier coordinator: %w", c.gaveUp(ctx))
+			}
+			if untold {
+				return fmt.Errorf("the ledger has gone on without a replica, and this coordinator can serve once most verifiers answer it: %w", ctx.Err())
 			}
 			return c.gaveUp(ctx)
 		}
@@ -188,6 +195,7 @@ func (c *Client) checkIn(ctx context.Context, k *keptMarks) {
 			continue
 		}
 		err := c.checkInOnce(ctx, k)
+		c.tellVerifiers(ctx, b)
 		switch pause = tellEvery; {
 		case errors.Is(err, rpc.ErrElsewhere): // It has paused already.
 			pause = 0

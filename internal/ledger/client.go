@@ -34,8 +34,8 @@ type Client struct {
 	kept   atomic.Pointer[keptMarks]
 	// servedIn is the last history in which a reply has shown a list of coordinators.
 	servedIn atomic.Uint64
-	// hearsMost is GuardPromises's.
-	hearsMost atomic.Pointer[func(context.Context) bool]
+	// verifiers are GuardPromises's.
+	verifiers atomic.Pointer[Verifiers]
 	// lost is AsWorker's.
 	lost atomic.Pointer[func()]
 	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.

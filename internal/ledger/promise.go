@@ -17,9 +17,32 @@ var (
 	errOutnumbered  = errors.New("most verifiers are out of reach, and may be with a copy of this coordinator")
 )
 
-// GuardPromises has the client promise beside an absent replica only while hearsMost says that most verifiers answer it.
-// A copy of this coordinator that has started beside that replica needs half of them, so the two cannot both go on.
-func (c *Client) GuardPromises(hearsMost func(context.Context) bool) { c.hearsMost.Store(&hearsMost) }
+// Verifiers keep a coordinator that has promised, and a copy of it beside the absent replica, from both going on. Each leaves
+// its mark with verifiers before it serves: this one with most, and the copy with half. So one of them reads the other's mark first.
+type Verifiers interface {
+	// HearsMost reports whether most answer. TellsMost first gives them the client's latest mark.
+	HearsMost(context.Context) bool
+	TellsMost(context.Context) bool
+}
+
+// GuardPromises has the client promise beside an absent replica only while it hears most verifiers, and serve again only once it has told most.
+func (c *Client) GuardPromises(verifiers Verifiers) { c.verifiers.Store(&verifiers) }
+
+// tellVerifiers ends the wait that follows such a promise, if the barrier has been passed and most verifiers take its mark.
+func (c *Client) tellVerifiers(ctx context.Context, b *barrier) {
+	b.mu.Lock()
+	raised, due := b.raised, b.untold && b.passed == b.raised
+	b.mu.Unlock()
+	if !due || !(*c.verifiers.Load()).TellsMost(ctx) {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.raised == raised {
+		b.untold = false
+		nudge(b.wake) // The next check-in wakes the requests.
+	}
+}
 
 // mayPromise returns why the ledger should not go on without the named replicas, if there is a reason.
 func (c *Client) mayPromise(ctx context.Context, without []string) error {
@@ -27,7 +50,7 @@ func (c *Client) mayPromise(ctx context.Context, without []string) error {
 	if c.ledAmong(without) {
 		return errLedElsewhere
 	}
-	if hearsMost := c.hearsMost.Load(); hearsMost != nil && len(without) > 0 && !(*hearsMost)(ctx) {
+	if verifiers := c.verifiers.Load(); verifiers != nil && len(without) > 0 && !(*verifiers).HearsMost(ctx) {
 		return errOutnumbered
 	}
 	return nil
@@ -108,6 +131,10 @@ func (c *Client) promise(b *barrier, plea entry.Plea) entry.Promise {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.raised++
+	// A proof ends with a ticket, and rests only on runs that have checked in.
+	if plea.Ticket != 0 && len(plea.Without) > 0 && b.wanted.Load() && c.verifiers.Load() != nil {
+		b.untold = true
+	}
 	b.ticket = max(b.ticket, plea.Ticket)
 	b.fence = b.fence.With(plea.Fence)
 	marks, _ := c.memory.recall()

@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -116,4 +118,28 @@ func testOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
 	audit(t, scout)
 	alone.NoteServed(scout.ServedIn())
 	require.False(t, alone.InNewHistory(), "so does the log's list, to one that knows no mark")
+}
+
+// leavingVerifiers answer a coordinator until it has promised, and again once they are back.
+type leavingVerifiers struct{ back atomic.Bool }
+
+func (*leavingVerifiers) HearsMost(context.Context) bool   { return true }
+func (v *leavingVerifiers) TellsMost(context.Context) bool { return v.back.Load() }
+
+func TestAfterAProofACoordinatorServesOnlyOnceMostVerifiersHaveItsMark(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+		verifiers := new(leavingVerifiers)
+		coordinator.GuardPromises(verifiers)
+		require.True(t, resumesBesideTheDead(cluster))
+		_, err := coordinator.Head(within(t, 5*time.Second), "north")
+		require.ErrorContains(t, err, "once most verifiers answer")
+		worker := cluster.Client()
+		save(t, worker, proposal(worker, "north", "bob"))
+		require.Error(t, coordinator.RequireAndKeep(patient(t), worker.OwnMark()))
+
+		verifiers.back.Store(true)
+		save(t, coordinator, proposal(coordinator, "north", "cy"))
+		require.NoError(t, coordinator.RequireAndKeep(patient(t), worker.OwnMark()))
+	})
 }

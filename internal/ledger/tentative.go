@@ -63,5 +63,5 @@ func (c *Client) catchUpWith(ctx context.Context, b *barrier, mark entry.Mark) e
 			return err
 		}
 	}
-	return c.awaitCheckIns(ctx, b, nil, func() bool { return c.mayServe(b.list) })
+	return c.awaitCheckIns(ctx, b, nil, func() bool { return !b.untold && c.mayServe(b.list) })
 }

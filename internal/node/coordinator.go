@@ -75,7 +75,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer stopKeeping()
 	oneWillDo := func() bool { return n.WithoutWitness || client.InNewHistory() }
 	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, OneWillDo: oneWillDo, Log: n.Log})
-	client.GuardPromises(verifiers.Witness().HearsMost)
+	client.GuardPromises(verifiers.Witness())
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
 	keepList := p.catalog.KeepList(client, store.NoteKeeper{FS: vfs.Default, Path: filepath.Join(n.Credentials, store.NoteFile), Replica: n.id.Name}, n.Log)
@@ -106,6 +106,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
 		return err
 	}
+	p.roster.Witness().TellHalf(ctx, peers)
 	client.GuardAbsences(ctx, func(ctx context.Context) { p.roster.Witness().Relearn(ctx, n.otherCoordinators(p)) })
 	p.spreader = spread.New(n.id, p.catalog)
 	defer p.spreader.Close()

@@ -50,20 +50,24 @@ type Carrier struct {
 func (b *Book) Write(wall time.Time, findings []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for topic, body := range [beat.Topics][]byte{topicMark: b.cfg.Marks.Mark(), TopicFindings: findings} {
-		if bytes.Equal(body, b.own.bodies[topic]) {
-			continue
-		}
-		b.own.stamp = max(uint64(wall.UnixNano()), b.own.stamp+1)
-		head := binary.BigEndian.AppendUint64([]byte{noteVersion, byte(topic)}, b.own.stamp)
-		signed, err := b.cfg.Identity.Sign(notePurpose, append(head, body...))
-		if err != nil {
-			b.cfg.Log.Error("cannot sign a note for coordinators that start later", "error", err)
-			continue
-		}
-		b.own.bodies[topic], b.own.signed[topic] = body, signed
-		b.own.versions[topic]++
+	b.sign(topicMark, b.cfg.Marks.Mark(), uint64(wall.UnixNano()))
+	b.sign(TopicFindings, findings, uint64(wall.UnixNano()))
+}
+
+// sign needs the lock.
+func (b *Book) sign(topic int, body []byte, leastStamp uint64) {
+	if bytes.Equal(body, b.own.bodies[topic]) {
+		return
 	}
+	b.own.stamp = max(leastStamp, b.own.stamp+1)
+	head := binary.BigEndian.AppendUint64([]byte{noteVersion, byte(topic)}, b.own.stamp)
+	signed, err := b.cfg.Identity.Sign(notePurpose, append(head, body...))
+	if err != nil {
+		b.cfg.Log.Error("cannot sign a note for coordinators that start later", "error", err)
+		return
+	}
+	b.own.bodies[topic], b.own.signed[topic] = body, signed
+	b.own.versions[topic]++
 }
 
 // Unsent returns the notes that a stream lacks if it has been sent those versions, and the versions that it then has.

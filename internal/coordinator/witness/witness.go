@@ -74,6 +74,8 @@ type Book struct {
 	fleet Fleet
 
 	needsWitness, heardCoordinator, heardNotes, heardVerifiers atomic.Bool
+	// halfOf is how many verifiers there were, if half of them were the witness.
+	halfOf atomic.Int64
 
 	opening sync.Mutex
 	opened  map[[32]byte]bool // digests of notes
@@ -103,6 +105,9 @@ func (b *Book) Witnessed() bool {
 	}
 	census := b.fleet.Census()
 	if b.heardNotes.Load() && b.areEnough(census.Heard, census.Heard+census.Missing) {
+		if !b.oneWillDo() {
+			b.halfOf.Store(int64(census.Heard + census.Missing))
+		}
 		b.heardVerifiers.Store(true)
 		return true
 	}
