@@ -31,35 +31,38 @@ var ErrOnlySpares = errors.New("only a spare answers, which is no member of the 
 
 // statusWithin takes no spare's guess for the members. It gives those the time of a busy machine instead.
 func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Status, error) {
-	var guessed bool
-	for began := time.Now(); ; guessed = true {
-		status, err := c.askAll(ctx, timeout)
+	var onlySpares bool
+	for began := time.Now(); time.Since(began) <= answerTimeout || !onlySpares; {
+		replicas, guessed, err := c.replicas(ctx, timeout)
+		if err != nil && onlySpares {
+			break
+		} else if err != nil {
+			return Status{}, err
+		}
+		status := c.askAll(ctx, replicas, timeout)
 		switch {
-		case slices.ContainsFunc(status.Members, func(m Member) bool { return m.Up && !m.StandsBy }):
-			return c.withoutGuesses(ctx, status, timeout)
-		case !guessed && !slices.ContainsFunc(status.Members, standsBy):
-			return status, err
-		case time.Since(began) > answerTimeout || c.pause(ctx, nil) != nil:
+		case !guessed:
+			return status, nil
+		case c.knowsMembers():
+			onlySpares = false
+		case slices.ContainsFunc(status.Members, func(m Member) bool { return !m.StandsBy && (m.Up || c.Reaches(m.Name)) }):
+			return status, nil // Founders, or replicas that have lost their data, know no better.
+		case c.pause(ctx, nil) != nil:
 			return Status{}, ErrOnlySpares
+		default:
+			onlySpares = true
 		}
 	}
+	return Status{}, ErrOnlySpares
 }
 
-func standsBy(m Member) bool { return m.StandsBy && !m.Learner }
-
-// withoutGuesses asks again if a spare's guess has led to a member, which has told the membership by now.
-func (c *Client) withoutGuesses(ctx context.Context, status Status, timeout time.Duration) (Status, error) {
-	if slices.ContainsFunc(status.Members, standsBy) {
-		return c.askAll(ctx, timeout)
-	}
-	return status, nil
+func (c *Client) knowsMembers() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.view.Version > 0
 }
 
-func (c *Client) askAll(ctx context.Context, timeout time.Duration) (Status, error) {
-	replicas, err := c.replicas(ctx, timeout)
-	if err != nil {
-		return Status{}, err
-	}
+func (c *Client) askAll(ctx context.Context, replicas []entry.Replica, timeout time.Duration) Status {
 	members := make([]Member, len(replicas))
 	var asking sync.WaitGroup
 	for i, replica := range replicas {
@@ -107,7 +110,7 @@ func (c *Client) askAll(ctx context.Context, timeout time.Duration) (Status, err
 			m.Problem = "runs twice: find the copy and stop it"
 		}
 	}
-	return status, nil
+	return status
 }
 
 func (c *Client) askStatus(ctx context.Context, name string, timeout time.Duration) ([]byte, error) {
@@ -118,13 +121,14 @@ func (c *Client) askStatus(ctx context.Context, name string, timeout time.Durati
 
 // replicas returns the membership, once any replica has told it, and any other replica that says that it leads.
 // A spare or an empty replica can only guess at the membership, so the others get that long to tell it.
-func (c *Client) replicas(ctx context.Context, patience time.Duration) ([]entry.Replica, error) {
+func (c *Client) replicas(ctx context.Context, patience time.Duration) (_ []entry.Replica, guessed bool, _ error) {
 	for began := time.Now(); ; {
 		c.mu.Lock()
 		var mayBeTold bool
+		guessed = c.view.Version == 0
 		replicas := slices.Clone(c.view.Replicas)
 		for addr, s := range c.servers {
-			if c.view.Version == 0 && s.announcement == nil {
+			if guessed && s.announcement == nil {
 				mayBeTold = time.Since(began) < patience
 			}
 			if s.leads() && !slices.ContainsFunc(replicas, func(replica entry.Replica) bool { return replica.Name == s.name }) {
@@ -133,10 +137,10 @@ func (c *Client) replicas(ctx context.Context, patience time.Duration) ([]entry.
 		}
 		c.mu.Unlock()
 		if len(replicas) > 0 && !mayBeTold {
-			return replicas, nil
+			return replicas, guessed, nil
 		}
 		if err := c.pause(ctx, nil); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 }
