@@ -15,8 +15,8 @@ The doubt usually comes before the first epoch, which settles it. With 30% of me
 | **Make the cluster's id the sum of the founders' runs** | Built |
 
 A run is a random number that a replica draws at each start, and keeps only in memory. If the runs that answer a round add up to the id, no voter has restarted since the founding, so none has lost anything. No format changes.
-The numbers can still jump if a replica restarts while the cluster is being founded.
 
 **Tests.** `TestAFoundersLateRoundDoesNotEndTheFirstEpoch` scripts the race, and failed before. `TestRandomFoundingsAreNotDoubted` is seeded. `TestMachinesPutBackToBeforeTheFoundingAreDoubted` guards the other side.
 
-**Open.** `TestKnownARestartDuringTheFoundingKeepsTheFirstNumbers` shows the restart, and is expected to fail.
+**One restart during the founding** still made the numbers jump, since the runs no longer added up. Answers now list the founding runs, which the id vouches for, so each that still runs counts as whole.
+`TestARestartDuringTheFoundingKeepsTheFirstNumbers` failed before. If most founders restart, the numbers jump as they must.

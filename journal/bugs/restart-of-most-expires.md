@@ -4,10 +4,11 @@
 
 **How it showed.** Four of five replicas were restarted under light load on busy cores, and a new epoch often began.
 
-**Cause.** Not established. By reading, two paths ended the epoch too soon. A replica that a proof had vouched for doubted its log in a later round. And a round gave up at a mark from a leader that had just been elected.
+**Cause.** Three paths ended the epoch too soon. A replica that a proof had vouched for doubted its log in a later round. A round gave up at a mark from a leader that had just been elected.
+And a proof had one second in all, so one slow replica gave up a round trip from its end. The first two were found by reading, and the third by the test that was written for them.
 
-**Fix.** Both paths are gone. The tester's script then held in its one run. A proof that takes over a second still ends the epoch.
+**Fix.** The first two paths are gone, and the second now counts from the last promise that moved the proof on. A coordinator that is silent for that long still ends the epoch.
 
-**Cost.** A real rollback is doubted up to a second later.
+**Cost.** A real rollback is doubted up to a second after the last promise.
 
-**Test.** Only that script. No test in the repository fails without the change.
+**Tests.** `TestAProvenReplicaDoubtsNothingInALaterRound` and `TestRandomRestartsOfAllButOneVoterKeepOpenChallenges`.

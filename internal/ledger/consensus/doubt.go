@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -68,8 +70,10 @@ func (n *Node) starting() (count int) {
 	if n.clusterOfRuns() == n.state.Cluster { // Every voter has run without a break since before the first entry.
 		return 0
 	}
-	for _, name := range n.known.Voters() {
-		if !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
+	runs := n.votersRuns()
+	for i, name := range n.known.Voters() {
+		sinceFounding := clusterOf(n.foundingRuns) == n.state.Cluster && slices.Contains(n.foundingRuns, runs[i])
+		if !sinceFounding && !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
 			count++
 		}
 	}
@@ -78,14 +82,31 @@ func (n *Node) starting() (count int) {
 
 // clusterOfRuns returns the id of a cluster that the voters' current runs found. All must have answered the open round.
 // Runs are random and live only in memory, so no restart on any disk can give the same id again.
-func (n *Node) clusterOfRuns() uint64 {
-	sum := n.run
-	for _, name := range n.known.Voters() {
-		if name != n.cfg.Name {
-			sum += n.peer(name).run
-		}
+func (n *Node) clusterOfRuns() uint64 { return clusterOf(n.votersRuns()) }
+
+func clusterOf(runs []uint64) (sum uint64) {
+	for _, run := range runs {
+		sum += run
 	}
 	return sum | 1
+}
+
+func (n *Node) votersRuns() (runs []uint64) {
+	for _, name := range n.known.Voters() {
+		if name == n.cfg.Name {
+			runs = append(runs, n.run)
+		} else {
+			runs = append(runs, n.peer(name).run)
+		}
+	}
+	return runs
+}
+
+// hearFoundingRuns takes a peer's, which the cluster's id vouches for.
+func (n *Node) hearFoundingRuns(runs []uint64) {
+	if len(runs) > 0 && clusterOf(runs) == n.state.Cluster {
+		n.foundingRuns = runs
+	}
 }
 
 // hearDoubt takes a peer's. Only the leader of a later term can settle it, so a campaign or a lead in any other ends.

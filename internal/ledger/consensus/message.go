@@ -75,6 +75,8 @@ type standing struct {
 	// listed and ticket are from the lists of coordinators at the end of its log.
 	listed []entry.Run
 	ticket uint64
+	// foundingRuns are as in Node. Only an answer has them.
+	foundingRuns []uint64
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -97,6 +99,9 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	tail := m.raft
 	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it. Release 0.5.1 ignores them there.
 		tail = &raftpb.Message{Context: codec.AppendList(codec.AppendUvarints(nil, s.ticket, 0), s.listed, codec.AppendBytes[entry.Run])}
+		for _, run := range s.foundingRuns { // Release 0.6.0 ignores these.
+			tail.Entries = append(tail.Entries, &raftpb.Entry{Index: &run})
+		}
 	}
 	if m.kind == kindAnswer && m.standing.follows {
 		tail.Reject = new(true) // Earlier releases ignore that field of an answer.
@@ -140,6 +145,9 @@ func Decode(b []byte) (Message, error) {
 	if m.kind == kindAsk || m.kind == kindAnswer {
 		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
 		m.standing.durableSum = m.raft.GetCommit()
+		for _, e := range m.raft.GetEntries() {
+			m.standing.foundingRuns = append(m.standing.foundingRuns, e.GetIndex())
+		}
 		m.raft.Reset()
 	}
 	return m, r.Close()

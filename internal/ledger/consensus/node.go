@@ -154,6 +154,9 @@ type Node struct {
 	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
 	doubted, commandTerm uint64
 
+	// foundingRuns are those of the voters when this run founded the cluster, or when a peer says that it was founded.
+	foundingRuns []uint64
+
 	canvass canvass
 	forcing forcing
 	notice  notice

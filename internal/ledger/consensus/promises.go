@@ -8,7 +8,7 @@ import (
 
 const (
 	// Once a majority has answered, the other voters get stragglerTicks to do so. If the majority could elect
-	// without this replica, it gets patientTicks. So do coordinators whose promises would only save the epoch.
+	// without this replica, it gets patientTicks. So does each step of a proof that would only save the epoch.
 	stragglerTicks, patientTicks = 4, 40
 
 	// A ticket is ticketStride terms past all that were heard of, and so past any elections or leaps that only an absent voter remembers.
@@ -32,8 +32,9 @@ const (
 //
 // An entry that was committed and never returned may be lost, if a disk really was old. lab/check/recovery has the model.
 type proof struct {
-	nonce    uint64 // 0 while no promise is wanted
-	began    int
+	nonce uint64 // 0 while no promise is wanted
+	// movedAt is the tick at which it began, or at which a needed run last gave what was lacking.
+	movedAt  int
 	promises map[entry.Run]entry.Promise
 	// earlier is the latest ticket that any coordinator had when it first promised.
 	earlier uint64
@@ -69,6 +70,9 @@ func (n *Node) HearPromise(from string, promise entry.Promise) entry.Plea {
 		if _, again := p.promises[run]; !again {
 			p.earlier = max(p.earlier, ticket)
 			p.past = max(p.past, ticket)
+		}
+		if slices.Contains(p.lacking, run) && promise.Ticket >= p.ticket {
+			p.movedAt = n.ticks
 		}
 		p.promises[run] = promise
 		n.closeRound()
@@ -135,7 +139,7 @@ func (n *Node) saveEpoch(term uint64, best entry.Position) bool {
 		return true
 	}
 	// A mark that is ahead settles nothing yet: it may be from a leader that others' proofs have let be elected since the answers.
-	return n.ticks-n.recovery.proof.began < patientTicks
+	return n.ticks-n.recovery.proof.movedAt < patientTicks
 }
 
 func (n *Node) settleProven(term uint64, best entry.Position) {
@@ -205,7 +209,7 @@ func (n *Node) needed(best entry.Position) (runs []entry.Run) {
 func (n *Node) prove(term uint64, best entry.Position) bool {
 	p := &n.recovery.proof
 	if p.nonce == 0 {
-		*p = proof{nonce: n.fresh(), began: n.ticks, promises: map[entry.Run]entry.Promise{}}
+		*p = proof{nonce: n.fresh(), movedAt: n.ticks, promises: map[entry.Run]entry.Promise{}}
 	}
 	needed := n.needed(best)
 	n.weighPromises(needed, best)

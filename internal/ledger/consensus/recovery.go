@@ -119,6 +119,7 @@ func (n *Node) tickRecovery() {
 }
 
 func (n *Node) hearStanding(p *peer, m Message) {
+	n.hearFoundingRuns(m.standing.foundingRuns)
 	if r := &n.recovery; r.nonce != 0 && m.nonce == r.nonce {
 		if _, again := r.answers[p.name]; !again && !m.standing.intact {
 			r.proof = proof{} // Promises vouch only for the runs that began before them.
@@ -266,6 +267,7 @@ func (n *Node) raiseTerm(term uint64) {
 // membership may be known even so, if it crashed before that entry was on disk.
 func (n *Node) found() {
 	n.state.Cluster = n.clusterOfRuns()
+	n.foundingRuns = n.votersRuns()
 	n.recovery.spent = max(n.recovery.spent, entry.Founded(n.cfg.Rand).FirstTerm())
 	first := entry.Membership{Version: 1, Replicas: n.known.Replicas}.Entry(n.recovery.spent, 1)
 	if n.known.Version > 0 { // Peers that were told of the earlier founding would wait for its entry.
