@@ -28,13 +28,16 @@ func (m *model) force(s *state, r int, next visit) {
 }
 
 // beginHistory gives the first entry after a force a new roster, of all that have ever served.
-func (s *state) beginHistory(e ref) {
+func (m *model) beginHistory(s *state, e ref) {
 	first := &s.entries[e]
 	if first.term < forcedTerm || s.entries[first.parent].term >= forcedTerm {
 		return
 	}
 	first.roster = first.listed() | s.entries[0].roster
 	first.joining = 0
+	if m.with(notice) {
+		s.coordinators[0].ticket = forcedTerm
+	}
 }
 
 func (s *state) forceIsUnserved() bool {

@@ -26,6 +26,8 @@ const (
 	fence
 	// keepEnrolled: no coordinator is taken off the roster for its silence.
 	keepEnrolled
+	// notice: a coordinator keeps the term of a force as its ticket, before any entry is written in it.
+	notice
 
 	// The rest are mistakes, which the search must find.
 
@@ -44,6 +46,8 @@ const (
 	rosterFromLog    // a round ignores the rosters that promises name
 	acksOfAnyTime    // a coordinator serves once each replica has acknowledged its joining, at whatever time
 	ticketsForgotten // a round ignores the tickets of earlier ones
+	changesUnmarked  // a change of members waits for no mark past the last
+	staleMembers     // a proof goes by the members before a change that its marks confirm
 )
 
 const (
@@ -55,7 +59,7 @@ const (
 	chosen     = today | marks | rosterChanges | barrier | trustNotes
 	// built is the design of release 0.6.0, and bound is the product's.
 	built = chosen | leaderAdmits
-	bound = built&^trustNotes | fence | keepEnrolled
+	bound = built&^trustNotes | fence | keepEnrolled | notice
 )
 
 // A model is a design, a cluster and the bounds of a search.
@@ -68,6 +72,8 @@ type model struct {
 	atOnce bool
 	// twins allows one replica to run twice, and forces allows one force.
 	twins, forces bool
+	// members starts with three voters, and lets leaders change them. Only one disk may be lost at a time.
+	members bool
 	// unserved lets a disk be put back after a force, though no coordinator has yet returned anything of the new history.
 	unserved bool
 	// walks, if set, is how many random runs to make in place of an exhaustive search.
@@ -101,6 +107,9 @@ func (m *model) healthy() state {
 	s.entries[0] = entry{term: 1, roster: firstOf(m.coordinators), committed: true}
 	for r := range m.replicas {
 		s.replicas[r] = replica{role: follower, term: 1}
+	}
+	if m.members {
+		s.entries[0].learners = firstOf(m.replicas) &^ firstOf(fewestVoters)
 	}
 	s.replicas[0].role = leader
 	return s

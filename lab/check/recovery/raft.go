@@ -16,8 +16,9 @@ func (m *model) write(s *state, r int, out, roster set) ref {
 	l, e := &s.replicas[r], s.written
 	s.entries[e] = entry{parent: l.log, term: l.term, index: s.entries[l.log].index + 1, out: out, roster: roster, acks: only(r)}
 	s.entries[e].joining, s.entries[e].ticket = s.entries[l.log].joining, s.entries[l.log].ticket
+	s.entries[e].learners = s.entries[l.log].learners
 	s.entries[e].fenced = m.with(fence) && s.knowing().has(r)
-	s.beginHistory(e)
+	m.beginHistory(s, e)
 	s.written++
 	l.log = e
 	return e
@@ -49,6 +50,12 @@ func (s *state) noteCaughtUp(r int) {
 
 // campaign is one step, since the recount proves a moment at which all the voters knew the term.
 func (m *model) campaign(s *state, r int, next visit) {
+	for _, view := range s.views(s.replicas[r].log) {
+		m.campaignIn(s, r, view, next)
+	}
+}
+
+func (m *model) campaignIn(s *state, r int, view ref, next visit) {
 	log := s.replicas[r].log
 	var willing set
 	for v, voter := range s.replicas[:m.replicas+1] {
@@ -56,12 +63,12 @@ func (m *model) campaign(s *state, r int, next visit) {
 			willing |= only(v)
 		}
 	}
-	willing &= m.running(s)
+	willing &= m.running(s) &^ s.entries[view].learners
 	if !m.with(outStillVotes) {
 		willing &^= s.uncounted(log)
 	}
 	for voters := willing; voters != 0 && m.mayWrite(s); voters = (voters - 1) & willing {
-		if !voters.has(r) || voters.size() != m.majority() || m.refuse(s, voters) {
+		if !voters.has(r) || voters.size() != m.votersAt(s, view).majority() || m.refuse(s, voters) {
 			continue
 		}
 		t := *s
@@ -86,6 +93,9 @@ func (m *model) campaign(s *state, r int, next visit) {
 func (m *model) propose(s *state, r int, next visit) {
 	if !m.mayWrite(s) {
 		return
+	}
+	if m.members {
+		m.proposeMembers(s, r, next)
 	}
 	last := s.entries[s.replicas[r].log]
 	write := func(out, roster set) {
@@ -139,11 +149,12 @@ func (m *model) replicate(s *state, l int, next visit) {
 }
 
 func (m *model) acknowledge(s *state, l, f int, upTo ref) {
-	uncounted := s.uncounted(s.replicas[l].log)
+	view := s.lastCommitted(s.replicas[l].log)
+	uncounted := s.uncounted(s.replicas[l].log) | s.entries[view].learners
 	for at := upTo; (!s.entries[at].committed || m.with(acksOfAnyTime) && s.entries[at].joining != 0) && s.entries[at].term == s.replicas[l].term; at = s.entries[at].parent {
 		e := &s.entries[at]
 		e.acks |= only(f)
-		if !e.committed && (e.acks&^uncounted).size() >= m.majority() {
+		if !e.committed && (e.acks&^uncounted).size() >= m.votersAt(s, view).majority() {
 			if e.joining == 0 || !m.with(acksOfAnyTime) {
 				e.acks = 0
 			}
@@ -191,7 +202,7 @@ func (m *model) crash(s *state, r int, next visit) {
 
 	forgetful := m.forgetful(s) | only(r)
 	for log := range s.written {
-		if forgetful.size() >= m.majority() || s.behind(s.replicas[r].log, log) || !m.unserved && s.forceIsUnserved() {
+		if forgetful.size() >= m.votersAt(s, 0).majority() || s.behind(s.replicas[r].log, log) || !m.unserved && s.forceIsUnserved() {
 			continue
 		}
 		t := whole

@@ -129,6 +129,16 @@ func (s *state) settle(r int, term uint8, floor ref) {
 
 func (m *model) closeRound(s *state, r int, next visit) {
 	round := &s.replicas[r].round
+	for _, view := range s.views(round.best) {
+		if round.heard&^only(r)&s.entries[view].learners == 0 { // A round that ignores a learner is one that has not heard it.
+			m.closeRoundIn(s, r, view, next)
+		}
+	}
+}
+
+func (m *model) closeRoundIn(s *state, r int, view ref, next visit) {
+	round := &s.replicas[r].round
+	voters := m.votersAt(s, view)
 	settle := func(text string, term uint8, floor ref) {
 		t := *s
 		t.settle(r, term, floor)
@@ -141,11 +151,12 @@ func (m *model) closeRound(s *state, r int, next visit) {
 	switch {
 	case m.with(trustOwnDisk):
 		settle("{r} trusts its disk", s.replicas[r].term, 0)
-	case round.led && s.entries[round.leaders].term == round.term && int(round.trusted) >= m.majority():
+	case round.led && s.entries[round.leaders].term == round.term && int(round.trusted) >= voters.majority():
 		settle("{r} closes its round on a leader and a majority, with the floor {e}", round.term, round.leaders)
-	case m.covers(s, round, counted):
+	case m.covers(s, round, counted|s.entries[view].learners):
 		settle("{r} closes its round on {s}, with the floor {e}", round.term, round.best)
-	case counted.size() >= m.majority() && m.with(leaderAdmits):
+	case !voters.has(r) || m.mayHaveChangedTwice(s, round, view):
+	case counted.size() >= voters.majority() && m.with(leaderAdmits):
 		m.closeOnPromises(s, r, next)
 	case counted.size() >= m.majority() && m.with(marks) && m.owing(s, round) == 0 && !s.behind(round.best, round.mark):
 		settle("{r} closes its round on {s} and the marks, with the floor {e}", max(round.term, round.ticket), round.best)

@@ -27,6 +27,7 @@ type entry struct {
 	parent      ref
 	term, index uint8
 	out         set   // the replicas that count in no quorum, from this entry on
+	learners    set   // the replicas that have no vote, once this entry is applied
 	roster      set   // the coordinators that may return verdicts, from this entry on
 	joining     set   // those on the roster that may not do so yet
 	ticket      uint8 // the latest that a coordinator had when it vouched for another
@@ -206,6 +207,7 @@ func (s *state) canonical(n int) state {
 	}
 	for e := range s.written {
 		c.entries[e].out = rename(s.entries[e].out)
+		c.entries[e].learners = rename(s.entries[e].learners)
 		c.entries[e].acks = rename(s.entries[e].acks)
 	}
 	return c
