@@ -77,8 +77,35 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 				}
 				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\n", r.Name, r.Address, state, r.Lag, r.Verdicts, cell(r.Version))
 			}
+			if advice := wayOut(status); advice != "" {
+				fmt.Fprintln(w, "\n"+advice)
+			}
 		}), noUnless(well))
 	})
+}
+
+// wayOut says how to end a stop that no replica's own problem explains.
+func wayOut(status ledger.Status) string {
+	var voters, up int
+	for _, m := range status.Members {
+		if m.Leads || m.Led {
+			return ""
+		}
+		if !m.Learner {
+			voters++
+		}
+		if !m.Learner && m.Up {
+			up++
+		}
+	}
+	switch {
+	case 2*up <= voters:
+		return "Too few replicas answer to elect a leader. Start more of them. If they are lost or revoked, " +
+			"take 'regioncheck backup --survivor' and use 'regioncheck restore'."
+	case slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return len(m.Waiting) > 0 && m.Problem == "" }):
+		return "Start the nodes that the replicas are waiting for. If those cannot return, see 'regioncheck replica force'."
+	}
+	return ""
 }
 
 // leadPatience is how long a replica has to take the lead.

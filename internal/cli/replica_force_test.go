@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/stretchr/testify/require"
+
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -46,4 +48,14 @@ func TestOnlyALedgerThatHasStoppedIsForced(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestStatusNamesTheWayOutOfAStop(t *testing.T) {
+	t.Parallel()
+	advice := func(members ...ledger.Member) string { return wayOut(ledger.Status{Members: members}) }
+	dead, idle, waiting := ledger.Member{}, ledger.Member{Up: true}, ledger.Member{Up: true, Waiting: []string{"l3"}}
+	require.Contains(t, advice(idle, waiting, dead), "replica force")
+	require.Contains(t, advice(waiting, dead, dead, ledger.Member{Up: true, Learner: true}), "regioncheck restore")
+	require.Empty(t, advice(ledger.Member{Up: true, Leads: true}, waiting, idle))
+	require.Empty(t, advice(idle, idle, dead), "an election needs no help")
 }
