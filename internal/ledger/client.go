@@ -223,7 +223,11 @@ func (c *Client) try(ctx context.Context, kind rpc.Kind, payload []byte) (reply 
 	}
 	link, routed, changed := c.route(kind)
 	if link != nil {
-		if reply, err = c.callMarked(ctx, link, changed, routed, payload); !errors.Is(err, rpc.ErrElsewhere) {
+		reply, err = c.callMarked(ctx, link, changed, routed, payload)
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && c.memory.refusing() {
+			return nil, true, c.gaveUp(ctx)
+		}
+		if !errors.Is(err, rpc.ErrElsewhere) {
 			return reply, true, err
 		}
 	}

@@ -33,6 +33,11 @@ func (m *memory) recall() (marks []entry.Mark, refusal error) {
 	return append([]entry.Mark{m.seen}, m.unchecked...), m.refusal
 }
 
+func (m *memory) refusing() bool {
+	_, refusal := m.recall()
+	return refusal != nil
+}
+
 func (m *memory) latest() entry.Mark {
 	m.mu.Lock()
 	defer m.mu.Unlock()

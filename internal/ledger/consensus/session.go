@@ -256,6 +256,9 @@ func (n *Node) ask(p *peer, nonce uint64) { n.tell(p, Message{kind: kindAsk, non
 func (n *Node) tell(p *peer, m Message) {
 	m.view, m.standing = n.known, n.standing()
 	m.standing.follows = m.kind == kindAnswer && n.leader != raft.None
+	if m.kind == kindAnswer {
+		m.standing.foundingRuns = n.foundingRuns
+	}
 	n.send(p, m)
 }
 
@@ -265,7 +268,7 @@ func (n *Node) standing() standing {
 		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
 		leader: n.role == raft.StateLeader, settled: n.recovery.settled, intact: n.intact(),
 		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
-		durableSum: n.sumOf(n.durable), listed: n.listing.named(), ticket: n.listing.latest().Ticket, foundingRuns: n.foundingRuns,
+		durableSum: n.sumOf(n.durable), listed: n.listing.named(), ticket: n.listing.latest().Ticket,
 	}
 }
 
