@@ -227,14 +227,7 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 			}
 		}
 		if forLeader {
-			if err = e.forks.err(); err != nil {
-				err = fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
-				return
-			}
-			if err = e.awaitWitness(c); err != nil {
-				return
-			}
-			if err = e.repay(); err != nil {
+			if err = e.mayServe(c); err != nil {
 				return
 			}
 		}
@@ -245,6 +238,17 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 		return nil, fmt.Errorf("%w: %w", rpc.ErrElsewhere, problem)
 	}
 	return reply, err
+}
+
+// mayServe returns nil once the ledger may carry out a coordinator's request, whose marks it has.
+func (e *engine) mayServe(c *call) error {
+	if err := e.forks.err(); err != nil {
+		return fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
+	}
+	if err := e.awaitWitness(c); err != nil {
+		return err
+	}
+	return e.repay()
 }
 
 func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {

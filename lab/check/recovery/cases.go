@@ -74,10 +74,10 @@ func (m model) withUnservedForces() model {
 	return m.withForces()
 }
 
-// withSpares adds replicas that have no vote at first.
-func (m model) withSpares(spares int) model {
+// withASpare adds a replica that has no vote at first.
+func (m model) withASpare() model {
 	m.members = true
-	m.replicas += spares
+	m.replicas++
 	return m
 }
 
@@ -124,7 +124,7 @@ var quick = []check{
 	{"bound, a replica runs twice", harmless, on3(bound, 2, 0).inOneStep().withTwins()},
 	{"built, a coordinator put back too", verdictLost, on3(built, 2, 1).inOneStep().among(1).puttingBack(1)},
 	{"bound, a coordinator put back too", harmless, on3(bound, 2, 1).inOneStep().among(1).puttingBack(1)},
-	{"bound, one change of members", harmless, on3(bound, 2, 1).inOneStep().among(1).withSpares(1)},
+	{"bound, one change of members", harmless, on3(bound, 2, 1).inOneStep().among(1).withASpare()},
 }
 
 var thorough = []check{
@@ -168,10 +168,10 @@ var thorough = []check{
 	{"walk: built", harmless, on5(built, 8, 5).among(3).walking(walks)},
 
 	{"built, with a force", verdictLost, on3(built, 3, 2).inOneStep().withForces()},
-	{"bound, changing members with no mark between", verdictLost, on3(bound|changesUnmarked, 4, 1).inOneStep().among(1).withSpares(1)},
-	{"bound, proving on earlier members", verdictLost, on3(bound|staleMembers, 4, 1).inOneStep().among(1).withSpares(1)},
-	{"bound, changing members", harmless, on3(bound, 4, 1).inOneStep().among(1).withSpares(1)},
-	{"walk: bound, changing members", harmless, on3(bound, 8, 5).withSpares(1).walking(walks)},
+	{"bound, changing members with no mark between", verdictLost, on3(bound|changesUnmarked, 4, 1).inOneStep().among(1).withASpare()},
+	{"bound, proving on earlier members", verdictLost, on3(bound|staleMembers, 4, 1).inOneStep().among(1).withASpare()},
+	{"bound, changing members", harmless, on3(bound, 4, 1).inOneStep().among(1).withASpare()},
+	{"walk: bound, changing members", harmless, on3(bound, 8, 5).withASpare().walking(walks)},
 	{"bound, with a force that nobody has served", harmless, on3(bound, 2, 2).inOneStep().withUnservedForces()},
 	{"bound, with no notice of a force", verdictLost, on3(bound&^notice, 2, 2).inOneStep().withUnservedForces()},
 	{"bound, with a force", harmless, on3(bound, 2, 2).inOneStep().withForces()},
