@@ -69,7 +69,9 @@ func TestALeaderThatLacksTheLedgersArchiveDoesNotAnswerForIt(t *testing.T) {
 
 				s.restartWith(s.archive)
 				require.NoError(t, s.Client().AwaitArchive(patient(t)))
-				s.confirmRestart()
+				if wrong != nil { // With no archive it has purged already.
+					s.confirmRestart()
+				}
 				awaitPurge(t, s.Cluster)
 			})
 		})

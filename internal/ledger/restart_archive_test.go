@@ -101,3 +101,18 @@ func (slowToList) Earlier(ctx context.Context, _ string) ([]pack.Version, error)
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
+
+func TestAnErasureThatWaitsForTheOperatorDoesNotEndTheBackup(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Minute
+		s.restartWith(s.archive)
+		s.save(forgotten)
+		remove(t, s.Client(), forgotten) // It packs the log before any of that has been shipped.
+		time.Sleep(time.Minute)
+		last := s.save("ann")
+		time.Sleep(mostLost)
+		require.Equal(t, last.Seq, s.backedUp())
+	})
+}

@@ -13,8 +13,12 @@ An image of a disk keeps its inodes. Take two runs: in one the operator moves th
 Nor can a clone from folders of 0.4.0 be told from an upgrade while the archive has no holder, since that release noted nothing about its place. Both used to take the archive.
 Now neither does until `take-archive`. That happens once, so the operator can be asked.
 
-**Cost.** After all replicas are stopped and their folders copied elsewhere, the operator runs `take-archive`, as `status` says. So too at the first erasure or expiry after any restart of all replicas, or after their clocks were put back. Until then that erasure is in force and not purged, and new packs stay on the disks.
+**Cost.** After all replicas are stopped and their folders copied elsewhere, the operator runs `take-archive`, as `status` says. So too at the first erasure or expiry after any restart of all replicas, or after their clocks were put back. Until then that erasure is in force and not purged.
+
+**Wrong guesses.** That new packs could wait too. A tester (a model) showed that the backup then ended: an erasure packs entries that were not yet shipped, and those come only with a base, which needs its packs. New packs now go up, as `TestAnErasureThatWaitsForTheOperatorDoesNotEndTheBackup` shows.
 
 **What is left.** A clone that can write still replaces the archive's backup, and adds its erasures to the archive's list. The real ledger writes its backup again after `take-archive`. A restore could apply those erasures, since they cannot be told from ones that the real ledger lost in a rollback.
+
+**Open.** The clone may also be the first to archive a pack that the real ledger cuts alike, with its own erasures applied. After `take-archive` the real ledger takes that copy for its file. A cure to try is to accept no copy with a redaction that the ledger's own erasures do not cover. `TestKnownAPackThatACloneArchivedRedactedReplacesNoWholeFile` shows it.
 
 **Tests.** `TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver`, `TestAFolderOfAReleaseThatWroteNoHolderDoesNotTakeTheArchiveOver` and, for images, `TestALedgerThatMayBeACloneOfAStoppedOneErasesNothingInTheArchive`.

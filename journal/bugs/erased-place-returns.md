@@ -10,6 +10,6 @@
 
 **Cost.** A hash and a look-up in each ask that has a previous verdict.
 
-**What is left.** A restore that loses the erasure applies it again without that entry, and a tenant's erasures beyond 100,000 in a day get none. The manual tells tenants to empty their store too.
+**What is left.** A challenge that was asked for before the erasure still has its origin, so stop checking a subject 30 s before, as the manual says. A restore that loses the erasure applies it again without that entry, and a tenant's erasures beyond 100,000 in a day get none. The manual tells tenants to empty their store too.
 
 **Test.** `TestAnErasedVerdictIsNoOriginOfTravel`.

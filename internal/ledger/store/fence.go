@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -19,6 +20,8 @@ func (j job) fence(ctx context.Context) error {
 	err := j.looks.share(ctx, j.claim)
 	if _, latest := j.follow(); latest != j.rev {
 		return errOvertaken
+	} else if j.onlyAdds && errors.Is(err, ErrRestarted) {
+		return nil
 	}
 	return err
 }

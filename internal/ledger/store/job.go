@@ -26,6 +26,8 @@ type job struct {
 	packs pack.Folder
 	// consistent is as in pack.Purge.
 	consistent bool
+	// onlyAdds says that the archive lacks the pack.
+	onlyAdds bool
 }
 
 func (p *Purger) newJob() job {

@@ -309,12 +309,15 @@ func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
 	}
 	return info, p.onPack(ctx, info, func(ctx context.Context, j job) error {
 		err := j.archive(ctx, info)
+		if errors.Is(err, ErrRestarted) {
+			err = j.archiveIfNew(ctx, info)
+		}
 		failure, ofPack := errors.AsType[*pack.Error](err)
 		badFile := ofPack && !failure.Archived && pack.Lost(err)
-		if !badFile && !errors.Is(err, errIndexing) && !errors.Is(err, pack.ErrKept) {
+		if !badFile && !errors.Is(err, errIndexing) && !errors.Is(err, pack.ErrKept) && !errors.Is(err, ErrRestarted) {
 			return err
 		}
-		// The file is damaged, or the search index holds up the purge of a peer's copy. That copy will do, and a pass purges it.
+		// The file is damaged, or the search index or a restart holds up the purge of a peer's copy. That copy will do, and a pass purges it.
 		switch unusable := j.packs.UseArchived(ctx, info, func(r *pack.Reader) error { return r.Check(ctx) }); {
 		case unusable == nil:
 			return j.giveUpFile(info)

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/steady"
 )
 
@@ -33,4 +36,15 @@ func (s *Store) revisionAtRestart(since uint64) (rev uint64, err error) {
 		rev = 1
 	}
 	return rev, err
+}
+
+// archiveIfNew archives a pack in spite of ErrRestarted, unless the archive has it. That takes nothing from an original, and the
+// backup cannot go on without the pack.
+func (j job) archiveIfNew(ctx context.Context, info *pack.Info) error {
+	if there, err := j.packs.Archived(ctx, info); there || err != nil {
+		return cmp.Or(err, ErrRestarted)
+	}
+	j.onlyAdds = true
+	j.packs.Archive = fenced{j.store.opts.Archive, j.fence}
+	return j.archive(ctx, info)
 }
