@@ -1,6 +1,6 @@
 # A dead load balancer is signed as stopped servers
 
-**Found by** the developer of [the service's own faults](../own-faults.md). **Open** for a failure that shows only from outside, or only to some of a tenant's callers, and for a name that is neither in `hosts` nor in `--public-url`.
+**Found by** the developer of [the service's own faults](../own-faults.md). **Open** for a failure that shows only from outside, or only to some of a tenant's agents, and for a name that is neither in `hosts` nor in `--public-url`.
 
 **How it shows.** The coordinators work, but agents cannot reach them: the operator's load balancer is down, its name does not resolve, or the certificate lacks that name. Their servers are flagged `stopped`, and statements list no outage.
 
@@ -12,9 +12,12 @@ Without it, the server is flagged within 18 s of the cluster's start. The call s
 A first version took any problem document for a coordinator's answer. But the shipped nginx configuration writes one itself when it reaches none. Only a 429 now counts, since a host could earn an excuse by bringing that about.
 
 **Fix for default settings.** From cluster version 3, coordinators learn the address from agents' asks, and keep it in the catalog. It counts only if its name is the coordinator's own or in its `hosts`, and it has answered once.
-So a host cannot name a proxy of its own. Its failure is an outage until the tenant gets a verdict by another way, so a retired balancer is forgotten.
+So a host cannot name a proxy of its own. The time in which it answers no coordinator is an outage. If agents keep arriving all the same, it is forgotten, as a retired one must be.
 
-**Cost.** Each coordinator makes one TLS handshake with the balancer for each uptime entry.
+**Wrong guesses.** At first each coordinator judged alone, and any verdict made it forget the balancer. A tester (a model) showed that one coordinator's bad route then made outages,
+and that a balancer which came back for a second ended the excuse. `TestAnEntranceThatAnswersAnyCoordinatorIsNoOutage` and `TestAnEntranceThatWorksBetweenTwoProbesIsStillAnOutage` have those.
+
+**Cost.** Up to two TLS handshakes with the balancer, and two writes to the ledger, for each uptime entry.
 
 **Why the rest cannot be fixed.** If the balancer answers the coordinators and no agent gets through, the service receives just what it does when the agents are stopped. An agent's later word is the host's.
 
@@ -22,5 +25,5 @@ So a host cannot name a proxy of its own. Its failure is an outage until the ten
 |---|---|
 | Excuse the time in which all of a tenant's agents are silent | A host could stop them all |
 
-**Tests.** `TestAFailureOfTheEntranceThatAgentsUseIsAnOutage`, `TestAHostEarnsNoExcuseByNamingAnEntrance`, `TestARetiredEntranceIsNoOutageOnceVerdictsComeByAnother` and `TestAProbeFailsWithItsLoadBalancer`.
+**Tests.** `TestAFailureOfTheEntranceThatAgentsUseIsAnOutage`, `TestAHostEarnsNoExcuseByNamingAnEntrance`, `TestARetiredEntranceIsNoOutageOnceAgentsComeByAnother` and `TestAProbeFailsWithItsLoadBalancer`.
 `TestKnownABalancerThatFailsOnlyForAgentsIsNoOutage` is expected to fail.

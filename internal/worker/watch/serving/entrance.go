@@ -4,7 +4,8 @@ package serving
 // coordinators are well and hear nothing, just as when all agents stop. So they learn it from the agents' asks, and call it.
 //
 // A host earns no excuse so. An entrance counts only under a name that the operator has given to the coordinator, and only once
-// it has answered. Its failure is an outage only while the tenant gets no verdict by any other way, so a retired one is forgotten.
+// it has answered. As with uptime, its answers are recorded, and an outage is the time in which it gave no coordinator any.
+// If agents keep arriving all the same, it has been retired or only the coordinators cannot call it, and it is forgotten.
 
 import (
 	"context"
@@ -17,12 +18,18 @@ import (
 	"regioncheck/internal/cluster/catalog"
 )
 
-// relearnMs is how long an entrance is kept before another can replace it, and how long one that did not answer is left alone.
-const relearnMs = 60_000
+const (
+	// relearnMs is how long an entrance is kept before another can replace it, and how long one that did not answer is left alone.
+	relearnMs = 60_000
+	// mostArrivals is in how many beats agents can arrive while their entrance fails. It may have worked between two probes.
+	mostArrivals = 3
+)
 
 var (
 	// entrances are kept by tenant.
 	entrances = catalog.NewKind[entrance]("fleetentrance").Unlisted()
+	// lastAnswers are kept by address.
+	lastAnswers = catalog.NewKind[lastAnswer]("fleetanswer").Unlisted()
 
 	learntEntrances = version.Since(version.V3, "a failure of the address that agents use is an outage")
 )
@@ -31,6 +38,10 @@ type entrance struct {
 	// Address is a host, and perhaps a port.
 	Address  string `json:"address"`
 	LearntMs int64  `json:"learnt_ms"`
+}
+
+type lastAnswer struct {
+	AtMs int64 `json:"at_ms"`
 }
 
 // Entrances are the operator's addresses for a coordinator, other than its listener's.
@@ -43,9 +54,7 @@ type Entrances interface {
 
 // Entered takes the address that an agent has called, once it has proven who it is.
 func (s *Service) Entered(tenant, address string) {
-	if s.Entrances != nil && s.Entrances.Has(address) {
-		s.entered.Store(tenant, strings.Clone(address))
-	}
+	s.entered.Store(tenant, strings.Clone(address))
 }
 
 // An EntranceProber belongs to one goroutine. It is not the Recorder's, since its calls can hang.
@@ -54,19 +63,14 @@ type EntranceProber struct {
 	probedMs int64
 	// unanswered has the addresses that could not be learnt, with when they were tried.
 	unanswered map[string]int64
-	// shut has the tenants whose entrances fail.
-	shut map[string]shutOut
-}
-
-// A shutOut began at fromMs. seq is the tenant's last verdict when it was found.
-type shutOut struct {
-	fromMs int64
-	seq    uint64
+	// arrived has the tenants whose agents have come in this beat, and arrivals counts such beats since each entrance last answered.
+	arrived  map[string]bool
+	arrivals map[string]int
 }
 
 // NewEntranceProber returns a prober. A coordinator has one.
 func (s *Service) NewEntranceProber() *EntranceProber {
-	return &EntranceProber{Service: s, unanswered: map[string]int64{}, shut: map[string]shutOut{}}
+	return &EntranceProber{Service: s, unanswered: map[string]int64{}, arrived: map[string]bool{}, arrivals: map[string]int{}}
 }
 
 // Tick records what is due. Call it every TickEvery.
@@ -74,7 +78,6 @@ func (p *EntranceProber) Tick(ctx context.Context) error {
 	snapshot, nowMs := p.Catalog.Snapshot(), p.Catalog.SteadyMs()
 	last, watching := uptimes.Get(snapshot, uptimeID)
 	if p.Entrances == nil || !watching || !learntEntrances.On(snapshot.Version()) || p.Checks.Ready() != nil {
-		clear(p.shut)
 		return nil
 	}
 	beat := time.Duration(last.DueMs-last.AtMs) * time.Millisecond / 2
@@ -108,8 +111,9 @@ func (p *EntranceProber) learnOne(ctx context.Context, beat time.Duration) error
 	for key, value := range p.entered.Range {
 		p.entered.Delete(key)
 		tenant, address := key.(string), value.(string)
+		p.arrived[tenant] = true
 		known, found := entrances.Get(p.Catalog.Snapshot(), tenant)
-		if found && (known.Address == address || nowMs < known.LearntMs+relearnMs) || p.unanswered[address] != 0 {
+		if found && (known.Address == address || nowMs < known.LearntMs+relearnMs) || p.unanswered[address] != 0 || !p.Entrances.Has(address) {
 			continue
 		}
 		if !p.answers(ctx, address, beat) {
@@ -118,6 +122,7 @@ func (p *EntranceProber) learnOne(ctx context.Context, beat time.Duration) error
 		}
 		return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
 			entrances.Put(tx, tenant, entrance{address, nowMs})
+			lastAnswers.Put(tx, address, lastAnswer{nowMs})
 			return nil
 		})
 	}
@@ -125,54 +130,64 @@ func (p *EntranceProber) learnOne(ctx context.Context, beat time.Duration) error
 }
 
 // probeAll leaves out another coordinator's own name, whose failure sends agents to their next URL.
-func (p *EntranceProber) probeAll(ctx context.Context, beat time.Duration) (err error) {
-	works, before := map[string]bool{}, p.shut
-	p.shut = map[string]shutOut{}
-	for tenant, known := range entrances.All(p.Catalog.Snapshot(), "") {
-		if notedAreas.Count(p.Catalog.Snapshot(), scoped(tenant, "")) == 0 {
-			err = errors.Join(err, p.forget(ctx, tenant))
-			continue
+func (p *EntranceProber) probeAll(ctx context.Context, beat time.Duration) error {
+	defer clear(p.arrived)
+	answered, snapshot := map[string]bool{}, p.Catalog.Snapshot()
+	for address, last := range lastAnswers.All(snapshot, "") {
+		if last.AtMs < p.probedMs-beat.Milliseconds()/2 && p.Entrances.Has(address) {
+			answered[address] = p.answers(ctx, address, beat)
 		}
-		if _, probed := works[known.Address]; !probed {
-			works[known.Address] = !p.Entrances.Has(known.Address) || p.answers(ctx, known.Address, beat)
+	}
+	for tenant, known := range entrances.All(snapshot, "") {
+		if works, probed := answered[known.Address]; works || !probed {
+			delete(p.arrivals, tenant)
+		} else if _, shut := p.shutSince(p.Catalog.Snapshot(), known.Address, beat); shut && p.arrived[tenant] {
+			p.arrivals[tenant]++
 		}
-		if works[known.Address] {
-			continue
-		}
-		if since, goesOn := before[tenant]; goesOn {
-			p.shut[tenant] = since
-		}
-		err = errors.Join(err, p.recordShut(ctx, tenant, beat))
 	}
-	return err
-}
-
-// recordShut saves an outage that lasts until the next probe must have ended.
-func (p *EntranceProber) recordShut(ctx context.Context, tenant string, beat time.Duration) error {
-	head, err := p.Ledger.Head(ctx, tenant)
-	if err != nil {
-		return err
+	if len(answered) == 0 {
+		return nil
 	}
-	if _, goesOn := p.shut[tenant]; !goesOn {
-		p.shut[tenant] = shutOut{p.probedMs - (beat + TickEvery).Milliseconds(), head.Seq}
-	}
-	if head.Seq != p.shut[tenant].seq {
-		return p.forget(ctx, tenant)
-	}
-	toMs := p.Catalog.SteadyMs() + (beat + 2*uptimeWait).Milliseconds()
 	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		var all []outage
-		for area := range notedAreas.All(tx.Snapshot(), scoped(tenant, "")) {
-			all = append(all, outage{Area: area, FromMs: p.shut[tenant].fromMs, ToMs: toMs})
-		}
-		putOutages(tx, all)
+		p.putProbes(tx, answered, beat)
 		return nil
 	})
 }
 
-func (p *EntranceProber) forget(ctx context.Context, tenant string) error {
-	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		entrances.Delete(tx, tenant)
-		return nil
-	})
+// shutSince returns when an address last answered any coordinator, and whether the next answer is late.
+func (p *EntranceProber) shutSince(snapshot *catalog.Snapshot, address string, beat time.Duration) (sinceMs int64, shut bool) {
+	last, found := lastAnswers.Get(snapshot, address)
+	if !found {
+		return 0, false
+	}
+	return last.AtMs, p.Catalog.SteadyMs() > last.AtMs+(2*beat+2*TickEvery).Milliseconds()
+}
+
+// putProbes saves whether some addresses have answered. An outage lasts until the next probe must have ended.
+func (p *EntranceProber) putProbes(tx *catalog.Tx, answered map[string]bool, beat time.Duration) {
+	var outages []outage
+	snapshot, nowMs, used := tx.Snapshot(), p.Catalog.SteadyMs(), map[string]bool{}
+	for tenant, known := range entrances.All(snapshot, "") {
+		if notedAreas.Count(snapshot, scoped(tenant, "")) == 0 || p.arrivals[tenant] > mostArrivals {
+			entrances.Delete(tx, tenant)
+			continue
+		}
+		used[known.Address] = true
+		works, probed := answered[known.Address]
+		if sinceMs, shut := p.shutSince(snapshot, known.Address, beat); shut && probed && !works {
+			for area := range notedAreas.All(snapshot, scoped(tenant, "")) {
+				outages = append(outages, outage{Area: area, FromMs: sinceMs, ToMs: nowMs + (beat + 2*uptimeWait).Milliseconds()})
+			}
+		}
+	}
+	putOutages(tx, outages)
+	for address, works := range answered {
+		switch {
+		case !used[address]:
+			lastAnswers.Read(tx, address) // Another coordinator may be learning it.
+			lastAnswers.Delete(tx, address)
+		case works:
+			lastAnswers.Put(tx, address, lastAnswer{nowMs})
+		}
+	}
 }

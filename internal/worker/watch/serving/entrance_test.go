@@ -58,11 +58,30 @@ func TestAHostEarnsNoExcuseByNamingAnEntrance(t *testing.T) {
 	}
 }
 
-func TestARetiredEntranceIsNoOutageOnceVerdictsComeByAnother(t *testing.T) {
+func TestARetiredEntranceIsNoOutageOnceAgentsComeByAnother(t *testing.T) {
 	r := newRig(t, 5)
 	r.enterAndShut("balancer", true)
-	r.pass(5 * time.Second)
-	r.seq++
-	r.pass(10 * time.Second)
+	for range 20 {
+		r.one.Entered(cobalt, "another")
+		r.pass(time.Second)
+	}
 	assert.False(t, covers(r.all(), r.nowMs()))
+}
+
+func TestAnEntranceThatWorksBetweenTwoProbesIsStillAnOutage(t *testing.T) {
+	r := newRig(t, 5)
+	r.enterAndShut("balancer", true)
+	r.pass(10 * time.Second)
+	r.one.Entered(cobalt, "balancer")
+	r.pass(time.Minute)
+	assert.True(t, covers(r.all(), r.nowMs()))
+}
+
+func TestAnEntranceThatAnswersAnyCoordinatorIsNoOutage(t *testing.T) {
+	r := newRig(t, 5)
+	r.doors["balancer"] = true
+	r.two.Entrances = doors{}
+	r.one.Entered(cobalt, "balancer")
+	r.pass(time.Minute)
+	assert.Empty(t, r.all())
 }

@@ -36,10 +36,10 @@ type rig struct {
 	db, web  *Server
 	one, two *node
 
-	doors      doors
-	epoch, seq uint64
-	dateMs     int64
-	saved      map[wire.ChallengeID]bool
+	doors  doors
+	epoch  uint64
+	dateMs int64
+	saved  map[wire.ChallengeID]bool
 }
 
 // A node is a coordinator whose answers the test decides.
@@ -103,7 +103,7 @@ func (n *node) probe(context.Context) error {
 func (r *rig) Now() ledger.Instant { return ledger.Instant{Epoch: r.epoch, Ms: r.dateMs} }
 
 func (r *rig) Head(context.Context, string) (ledger.Head, error) {
-	return ledger.Head{Seq: r.seq, TimeMs: r.dateMs}, nil
+	return ledger.Head{TimeMs: r.dateMs}, nil
 }
 
 func (r *rig) Find(_ context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
