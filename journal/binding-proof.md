@@ -1,7 +1,7 @@
 # A proof that binds
 
 Release 0.6.0 let a majority [restart beside an absent replica](restart-beside-a-dead-replica.md) on the coordinators' word. Its model had no copies of running machines, no forces and no changes of members, and testers (models) broke it with each.
-Those faults went into the seeded simulation first, where all failed on the old rules. The model got copies and forces after the fix, and finds the same faults in the old design. It still has no changes of members.
+Those faults went into the seeded simulation first, where all failed on the old rules. The model got copies and forces after the fix, and finds the same faults in the old design. It has changes of members too, but only their smallest search has been run to its end.
 
 ## What was wrong, and the rule now
 

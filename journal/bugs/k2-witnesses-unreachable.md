@@ -12,4 +12,6 @@
 
 **Cost.** With most verifiers and every other coordinator down, a coordinator needs `--without-witness` to start.
 
+With an archive in reach, [the backup stops such a ledger](rollback-of-every-node.md) if it has any of the lost verdicts.
+
 **Test.** `TestAFewVerifiersAreNoWitnessAgainstARollback`. `TestKnownARollbackPassesIfMostVerifiersKnowNoBetter` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Open.** The tester's script now holds, since coordinators that reach the copies as they start take up a fence. One that stays with the originals does not. The copies' side then looks like a restart of two replicas beside a dead coordinator, and the other like one dead replica and one dead coordinator. Both must serve. A cure would have each coordinator stop whenever it loses most verifiers, by a lease, which was not built.
 
+With an archive in reach, [the backup stops the copies](rollback-of-every-node.md) if it has a verdict that they lack when they start. It does not stop copies that start at once.
+
 **Test.** `TestKnownACopiedMajorityIsASecondLedger` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Open.** Dropping a tail that no mark confirms was considered. But the nodes hold just the same if that verdict was committed and returned, and one follower and its coordinator were put back. Dropping it would lose a returned verdict to two old disks, to guard against a fault that needs all. Stopping instead would need an operator after most power cuts under load.
 
+With an archive in reach, [the backup stops such a ledger](rollback-of-every-node.md) if it has any of the lost verdicts.
+
 **Test.** `TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices` is expected to fail.

@@ -6,6 +6,9 @@
 
 **Cause.** Numbers jump only after the old tail is applied.
 
-**Open.** To number that tail after the jump would sign a returned verdict again with another number, in the case that looks the same. A jump at every election would cure it. That was not built: `seq` would jump at each failover, which the manual and the checks of exports and histories rule out.
+**Open.** To number that tail after the jump would sign a returned verdict again with another number, in the case that looks the same.
+
+A jump at every election was tried, as three lines in `Store.Apply`. It cures this in the test, but not the second verdict. It was not kept: `seq` then jumps at each failover and each roll, which `TestNumbersDoNotJump` and the lab's checks
+of gaps rule out. So this cure is left, at the price of those checks. With an archive, [the backup now stops such a ledger](rollback-of-every-node.md) if it has any of the lost verdicts.
 
 **Test.** `TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices` is expected to fail.
