@@ -34,19 +34,23 @@ func lookUpAVerdict(ctx context.Context, c *ledger.Client, old ledger.Saved) int
 func TestReadsLeaveAFullLinkToSaves(t *testing.T) {
 	t.Parallel()
 	for name, read := range map[string]reading{"pages": readAPage, "lookups": lookUpAVerdict} {
-		test := func(t *testing.T, elections int) {
+		simtest.Run(t, name, func(t *testing.T) {
 			t.Helper()
-			verdictsRead := crowdALink(t, ledgertest.Start(t, 3), read).countUnderOneLeader(elections)
-			t.Log(verdictsRead)
-			assert.Less(t, verdictsRead, int64(2*crowdingBatch), "more was read than saved")
-			assert.Positive(t, verdictsRead, "reads have a share")
-		}
-		simtest.Run(t, name, func(t *testing.T) { test(t, 0) })
+			requireASmallShare(t, read, 0)
+		})
 		t.Run(name+" on real sockets", func(t *testing.T) {
 			t.Parallel()
-			test(t, 4) // A stall of the machine can bring one.
+			requireASmallShare(t, read, 4) // A stall of the machine can bring an election.
 		})
 	}
+}
+
+func requireASmallShare(t *testing.T, read reading, elections int) {
+	t.Helper()
+	verdictsRead := crowdALink(t, ledgertest.Start(t, 3), read).countUnderOneLeader(elections)
+	t.Log(verdictsRead)
+	require.Less(t, verdictsRead, int64(2*crowdingBatch), "more was read than saved")
+	require.Positive(t, verdictsRead, "reads have a share")
 }
 
 // A new leader makes its first pages for a free link, since it has seen no queue yet.

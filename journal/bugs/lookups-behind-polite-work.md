@@ -38,3 +38,5 @@ at the link's throttle, with no bound. They now wait in a lane too.
 **Still open** once a look-up takes half of its caller's patience, since even the newest caller has then waited too long. I had deleted the known case, which has that figure, and tested with 625 ms.
 A second reader (a model) asked for the old figure, and it still collapsed. So the case is back. With 64 places it should pass, but on starved cores they would make every look-up late.
 A cure must give a place back while its look-up waits for the archive.
+
+The drill `archive` also failed again, with about five runnable threads for each core. Its load had ended, and an export of 12 MB took five minutes. That is the throttle's least rate, so pings that wait for a core are probably the drill's real cause, and not look-ups.
