@@ -114,6 +114,10 @@ func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
 		r := newRigAt(t, v, 60)
 		r.two.unanswered = errUnforeseen
 		r.two.refusal = errFull
+		r.dateMs += slowestBeat.Milliseconds() // It probes only if it is the first to find an uptime entry due.
+		require.NoError(t, r.two.Tick(t.Context()))
+		require.Error(t, r.two.unreachable)
+		r.endSlot()
 		whose := ""
 		if narrowExcuses.On(v) {
 			whose = r.web.Stamp
