@@ -9,6 +9,7 @@
 **Fix.** At cluster version 3, a progress that is over a minute ahead is brought back to the present, once (`watch/rewind.go`). That also mends a cluster which finished its upgrade to 0.6.0.
 Days that the clocks leapt over are counted again. Time that the service really ran through under wrong dates keeps its accounts, and is not counted twice.
 A step in the ledger's steady time was the first idea. It would have kept an outage that never happened in every such day's statement.
+The tester of this fix, a model, found that an interval which was shortened under the wrong clocks still counted as just shortened. It now counts from the rewinding.
 
 **Cost.** Until `upgrade finish`, such a fleet is still `unprovable`. A statement of a leapt day that was signed while the clocks were wrong differs from a later one. Checks from the time in which the fold waited are in no count.
 

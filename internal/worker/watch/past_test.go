@@ -104,15 +104,21 @@ func requireContinues(t *testing.T, earlier, later *api.Statement) {
 	require.Len(t, outages, len(earlier.Outages))
 }
 
+// Clocks are set here with no step on record, as before version 2. Version 3 would rewind the progress, so there they stay right.
 func TestNothingThatIsSignedChanges(t *testing.T) {
+	nothingSignedChanges(t, version.V2, []time.Duration{-30 * time.Hour, -5 * time.Minute, 5 * time.Minute, 30 * time.Hour})
+	nothingSignedChanges(t, version.Newest, []time.Duration{0})
+}
+
+func nothingSignedChanges(t *testing.T, active version.Cluster, wrongBys []time.Duration) {
+	t.Helper()
 	type query struct {
 		label        string
 		fromMs, toMs int64
 	}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			// Its clocks are set with no step on record, which cannot happen from version 2 on. Version 3 would rewind the progress.
-			r, rng := newRigOn(t, catalogtest.NewAt(version.V2)), rand.New(rand.NewPCG(seed, 1))
+			r, rng := newRigOn(t, catalogtest.NewAt(active)), rand.New(rand.NewPCG(seed, 1))
 			fromMs, wrongBy := r.NowMs(), time.Duration(0)
 			r.fail(time.Hour)
 			coordinators := []*Service{r.Service, r.coordinator(), r.coordinator()}
@@ -124,7 +130,7 @@ func TestNothingThatIsSignedChanges(t *testing.T) {
 				case n < 3:
 					coordinators[which] = r.coordinator()
 				case n == 3 && wrongBy == 0:
-					wrongBy = []time.Duration{-30 * time.Hour, -5 * time.Minute, 5 * time.Minute, 30 * time.Hour}[rng.IntN(4)]
+					wrongBy = wrongBys[rng.IntN(len(wrongBys))]
 					r.fail(wrongBy)
 				case n < 7:
 					r.fail(-wrongBy)

@@ -198,6 +198,9 @@ func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
 
 // pass moves a memory on to a time, through the borders that its region has had.
 func (f *fold) pass(s *server, m *state.Server, toMs int64, count func(state.Stretch)) {
+	if f.RewoundMs != 0 && s.ShortenedMs > toMs { // Wrong clocks dated it.
+		m.Terms.ShortenedMs = f.RewoundMs
+	}
 	f.awaitTerms(s, m, toMs)
 	for i, b := range f.borders[s.Region].since(m.AtMs) {
 		if i > 0 && b.fromMs > toMs {

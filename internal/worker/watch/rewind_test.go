@@ -76,3 +76,17 @@ func TestTimeThatWasServedUnderWrongDatesIsNotCountedAgain(t *testing.T) {
 	require.Equal(t, sinceMs, later.FlaggedMs)
 	require.Empty(t, later.Gaps)
 }
+
+func TestAnIntervalThatWasShortenedUnderWrongClocksHoldsAfterTheUpgrade(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	r.enrol("a")
+	r.change("a", api.ServerChange{IntervalSeconds: 3600})
+	r.setClocksBeforeVersion2(72 * time.Hour)
+	r.change("a", api.ServerChange{IntervalSeconds: 60})
+	r.setClocksBeforeVersion2(-72 * time.Hour)
+	r.store.Finish()
+	r.state("a")
+	r.rounds(3, map[string]attempt{"a": honest}, 0)
+	r.serve(3 * interval)
+	require.Equal(t, "silent stopped", r.state("a"))
+}

@@ -15,7 +15,7 @@ func (s *Server) AwaitTerms(untilMs int64, x *Excuses) {
 			}
 		}
 	}
-	if !s.Pace.silent(s.AtMs, x.down) {
+	if !s.Pace.silent(s.AtMs, x.unserved) {
 		putOff(&s.Pace.HeardMs, &s.Pace.WakesMs, &s.Pace.GraceMs)
 	}
 	if s.Terms.Data != "" && !s.owesSlots() {
