@@ -1,6 +1,6 @@
 # Rare failures in CI
 
-Each was found in a run of CI on a busy machine, or by running many copies of a test on one core. [An earlier file](busy-tests.md) has more.
+Each was found in a run of CI on a busy machine, or by running many copies of a test on one core. [An earlier file](busy-tests.md) and [a later one](stalls-in-tests.md) have more.
 
 | Test | Cause | Change |
 |---|---|---|
