@@ -31,3 +31,11 @@ func TestAnExtractThatItsMakerEndedEarlyFails(t *testing.T) {
 	require.NoError(t, err)
 	s.requireFlaw(honest, evidence.VerifyOptions{Until: asked}, "and not until")
 }
+
+func TestAnExtractVerifiesThoughTheLedgersClockLeaptAsItBegan(t *testing.T) {
+	s := newService(t)
+	s.nowMs, s.leapMs = time.Now().UnixMilli(), 24*time.Hour.Milliseconds()
+	s.bet("alice")
+	_, err := s.verify(s.extract(ofAlice), evidence.VerifyOptions{})
+	require.NoError(t, err)
+}

@@ -177,18 +177,11 @@ func each[T any](ctx context.Context, tenant string, pages iter.Seq2[[]api.Recor
 // log, and all else that Verify needs. Unless challenges are named, it has the service sign that none is left out, if that can.
 func Extract(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
 	options.Challenges = distinct(options.Challenges)
-	checkpoint, err := options.Checkpoint, error(nil)
-	if checkpoint == nil {
-		checkpoint, err = patiently(ctx, service.Checkpoint)
-	}
+	checkpoint, found, err := options.begin(ctx, service)
 	if err != nil {
 		return Extracted{}, err
 	}
 	first := start{Version: exportVersion, Tenant: checkpoint.Head.Tenant, Extract: &options.Selection, Checkpoint: checkpoint.Note}
-	found, err := beginSignedSearch(ctx, service, &options.Selection, checkpoint.Head.Seq)
-	if err != nil {
-		return Extracted{}, err
-	}
 	var last end
 	pages := options.pages(ctx, service, checkpoint.Head.Seq)
 	if found.manifest != "" {

@@ -34,6 +34,32 @@ type signedSearch struct {
 	manifest string
 }
 
+// begin returns an extract's checkpoint and its search. It takes a new checkpoint if an outage, or a step of the ledger's
+// clock, came between the two, since the extract would then look as if it had been ended early.
+func (o *ExtractOptions) begin(ctx context.Context, service *client.Client) (*api.Checkpoint, *signedSearch, error) {
+	if o.Checkpoint != nil {
+		search, err := beginSignedSearch(ctx, service, &o.Selection, o.Checkpoint.Head.Seq)
+		return o.Checkpoint, search, err
+	}
+	for range beginTries {
+		checkpoint, err := patiently(ctx, service.Checkpoint)
+		if err != nil {
+			return nil, nil, err
+		}
+		search, err := beginSignedSearch(ctx, service, &o.Selection, checkpoint.Head.Seq)
+		if err != nil || search.manifest == "" {
+			return checkpoint, search, err
+		}
+		m, _, err := signed.Peek[api.ManifestClaims](search.manifest)
+		if err != nil || m.BegunMs-checkpoint.Head.ReadMs <= mostCheckpointAge.Milliseconds() {
+			return checkpoint, search, err
+		}
+	}
+	return nil, nil, errors.New("the service's time keeps moving on between a checkpoint and its search: try again later")
+}
+
+const beginTries = 5
+
 // beginSignedSearch returns one with no manifest if the service signs none, or if the selection names its challenges.
 func beginSignedSearch(ctx context.Context, service *client.Client, s *Selection, last uint64) (*signedSearch, error) {
 	if len(s.Challenges) > 0 {

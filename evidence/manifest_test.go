@@ -34,6 +34,10 @@ func (s *service) routeExtracts(route func(string, func(*http.Request) (any, err
 		end, err := s.prover().FrontierAt(m.UpTo)
 		assert.NoError(s.t, err)
 		m.Next, m.Size, m.Root = m.After, end.Size, end.Head().Root.String()
+		if s.leapMs != 0 {
+			s.nowMs += s.leapMs
+			s.leapMs = 0
+		}
 		m.BegunMs = s.nowMs
 		return verdict.ExtractPage(m, nil, s.ring)
 	})

@@ -42,6 +42,8 @@ type service struct {
 	zones   *region.Zones
 	// nowMs is the ledger's time.
 	nowMs int64
+	// leapMs is added to it once, when a search begins.
+	leapMs int64
 	// leastSeq is raised by a restore.
 	leastSeq uint64
 	// careless makes reads ignore the subject.

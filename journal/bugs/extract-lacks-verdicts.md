@@ -12,3 +12,5 @@
 
 **An extract with no `--to`** passed if its maker gave it an old checkpoint. The manifest now has the time at which the search began, and `verify` refuses one that ends over a minute before that.
 One that was really made earlier, or by 0.6.0, cannot be told offline from an honest one, so the auditor says with `--until` how far it must reach. `TestAnExtractThatItsMakerEndedEarlyFails` shows both.
+
+That at first refused an honest extract if the ledger's clock leapt between its checkpoint and its search, which the drill `clocks` found. The maker now takes a new checkpoint then: `TestAnExtractVerifiesThoughTheLedgersClockLeaptAsItBegan`.

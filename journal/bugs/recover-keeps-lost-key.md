@@ -8,4 +8,6 @@
 
 **Fix.** Both now end in one function. As there, it needs cluster version 3.
 
+**What is left.** After `--mid-upgrade` the replaced key goes on reading, as a second tester (a model) showed, until `keys recovery` is run after `upgrade finish`.
+
 **Test.** `TestARecoveryThatReplacesTheRecoveryKeyRenewsTheBackupKey`.
