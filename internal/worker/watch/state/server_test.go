@@ -244,13 +244,15 @@ func TestChecksThatEditsOvertakeAreNoSilenceButHideNothing(t *testing.T) {
 }
 
 func TestAServerIsNotFlaggedBecauseItsOnlyAnchorIsDown(t *testing.T) {
-	s := newScript()
-	far := func() Reading { return Reading{AtMs: s.AtMs, NearKm: 400, ExcessKm: 250} }
-	near := Reading{AtMs: s.AtMs, NearKm: 5, ExcessKm: 10}
-	s.check(api.Confirmed, Findings{Best: near, Second: far(), Anchor: near, NearestKm: 5, LoneAnchor: true})
-	for range 2 * ProofLasts {
-		s.wait(minuteMs)
-		s.check(api.Inconclusive, Findings{Best: far(), Second: far(), Anchor: far(), NearestKm: 400})
-		require.False(t, s.standing().Flagged(), "it is as quick as ever at the verifiers that are up")
+	for _, usualKm := range []int{250, 900} { // The second is more than a verifier that stands in is allowed for its detour.
+		s := newScript()
+		far := func() Reading { return Reading{AtMs: s.AtMs, NearKm: 400, ExcessKm: usualKm} }
+		near := Reading{AtMs: s.AtMs, NearKm: 5, ExcessKm: 10}
+		s.check(api.Confirmed, Findings{Best: near, Second: far(), Anchor: near, NearestKm: 5, LoneAnchor: true})
+		for range 2 * ProofLasts {
+			s.wait(minuteMs)
+			s.check(api.Inconclusive, Findings{Best: far(), Second: far(), Anchor: far(), NearestKm: 400})
+			require.False(t, s.standing().Flagged(), "it is as quick as ever at the verifiers that are up")
+		}
 	}
 }
