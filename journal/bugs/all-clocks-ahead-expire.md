@@ -10,6 +10,6 @@
 
 **Cost.** After a stop of every replica, or a restore, earlier verdicts are kept that much longer.
 
-**Since then** [the least age is counted in the same way, and no leap is believed](least-age-with-all-clocks-ahead.md).
+**Since then** [the least age is counted in the same way](least-age-with-all-clocks-ahead.md). Verdicts still expire early if a period is set while every clock is ahead. At cluster version 1 no leap is recorded.
 
 **Test.** `TestNothingExpiresEarlyWhenEveryClockIsAhead`.

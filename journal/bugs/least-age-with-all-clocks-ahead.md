@@ -6,10 +6,12 @@
 
 **Cause.** The least age is counted by dates.
 
-**Fix.** It is counted in measured time, as retention is. For both, a leap of the clocks is now never believed. Setting a period used to accept any leap before it.
+**Fix.** It is counted in measured time, as retention is.
 
-**Cost.** A stop of every replica does not count towards the least age until that is set again, so an erasure keeps that much more.
+**Cost.** A stop of every replica, or a leap of the clocks, does not count towards the least age until that is set again, so an erasure keeps that much more.
 
-**What is left.** All replicas restart on clocks that are ahead, like every other node's, and the period or the least age is set while they are. That is the same, in every byte that any node reads, as a long stop after which somebody asks for what is older to go. At cluster version 1 no leap is recorded.
+**Test.** `TestALeastAgeHoldsWhenEveryClockIsAhead`.
 
-**Tests.** `TestALeastAgeHoldsWhenEveryClockIsAhead`, and the case "it is set after a leap" of `TestNothingExpiresEarlyWhenEveryClockIsAhead`.
+**Open.** A period or a least age that is set while every clock is ahead accepts the wrong date. `TestKnownAPeriodThatIsSetWhileEveryClockIsAheadDeletesNothingEarly` shows it.
+
+**What was tried.** `DateAtAge` was made to believe no measured leap, which cured that unless all replicas had restarted too. It was taken back, since the drill `retention` lets its days pass by such leaps, and nothing then expired. The fix needs that drill to age verdicts in another way first.

@@ -169,18 +169,16 @@ func (t Timeline) OlderThan(tenant string, age time.Duration, steadyMs int64) ui
 }
 
 // DateAtAge returns a date, no later than that age before now, by which a verdict has that age in time that was measured.
-// Every clock may be ahead, so what the date gained in a leap is left out. So is a stop, unless it ended before the date believedMs.
+// What the date gained in a leap or a stop is left out, since every clock may be ahead, unless it came before the date believedMs.
 func (t Timeline) DateAtAge(age time.Duration, nowMs, believedMs int64) int64 {
 	byDates := nowMs - age.Milliseconds()
 	dateMs := byDates
 	for _, start := range slices.Backward(t.starts) {
-		if dateMs >= start.AfterMs {
+		gainedMs := start.AfterMs - start.BeforeMs + start.UnmeasuredMs
+		if dateMs >= start.AfterMs || gainedMs > 0 && start.AfterMs <= believedMs {
 			break
 		}
-		dateMs -= start.AfterMs - start.BeforeMs
-		if start.AfterMs > believedMs {
-			dateMs -= start.UnmeasuredMs
-		}
+		dateMs -= gainedMs
 	}
 	return min(dateMs, byDates)
 }
