@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,16 +69,20 @@ func TestTheBackupStopsALedgerWhoseEveryNodeIsRolledBack(t *testing.T) {
 	})
 }
 
-func TestAnArchiveThatFailsHoldsNoStartUpAndIsComparedOnceItIsBack(t *testing.T) {
+func TestAnArchiveThatFailsHoldsNoStartUpAndStopsNoLedgerThatHasServed(t *testing.T) {
 	for name, fault := range map[string]func(context.Context) error{"down": archiveIsDown, "hanging": archiveHangs} {
 		simtest.Run(t, name, func(t *testing.T) {
 			s := startShipping(t, 3)
-			lost := s.rollBackEveryNode(&fault)
+			s.rollBackEveryNode(&fault)
 			_, err := s.NewClient(identity.Coordinator).Head(within(t, 6*time.Second), "north")
 			require.NoError(t, err)
 			s.archive.Fault.Store(nil)
 			time.Sleep(30 * time.Second)
-			s.requireRefusal(lost)
+			c := s.NewClient(identity.Coordinator)
+			save(t, c, proposal(c, "north", "cy"))
+			status, err := c.Status(patient(t))
+			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(status), "older disks")
 		})
 	}
 }

@@ -20,12 +20,12 @@ import (
 // If every node that knew of a verdict is put back or out of reach, only the backup in the archive can show the loss. Any such
 // rollback begins an epoch. So in each epoch the leader compares its log with the backup, and records the result in the ledger.
 //
-// Coordinators wait for that, but not for an archive that fails or takes over witnessPatience. The comparison then goes on
-// beside them, and can still stop the ledger.
+// Coordinators wait for that, but not for an archive that fails or takes over witnessPatience. The epoch then goes unjudged:
+// once it has served, it has verdicts of its own, and to go back to the backup would lose those.
 const witnessPatience = 3 * time.Second
 
 var errBehindBackup = fmt.Errorf("%w, or is a clone: the archive's backup has verdicts or changes that it lacks. Bring back the newer disks, or restore "+
-	"the folder that `regioncheck backup fetch` makes. To give them up, run `regioncheck replica take-archive --accept-loss`, but never in a clone", rpc.ErrRolledBack)
+	"the folder that `regioncheck backup fetch` makes. To give them up, see `regioncheck replica take-archive --accept-loss`, but never in a clone", rpc.ErrRolledBack)
 
 // witnessing has the last epoch that reached each state.
 type witnessing struct {
@@ -89,30 +89,53 @@ func (e *engine) compareWithBackup() error {
 		return err
 	}
 	excuse := func() { e.witnessing.excused.Store(epoch) }
-	defer time.AfterFunc(witnessPatience, excuse).Stop()
-	ctx, cancel := context.WithTimeout(e.ctx, claimTimeout)
-	defer cancel()
-	claim, err := pack.ReadClaim(ctx, e.cfg.Archive)
-	if err == nil {
-		err = e.asShipper(status.Term).CheckLoss(ctx, claim)
+	var claim pack.Claim
+	// An earlier release records no comparison, and may have served this epoch.
+	mayHaveServed := record.ComparedIn == 0 || e.witnessing.excused.Load() == epoch
+	stopped := e.behindBackup(record)
+	if stopped {
+		claim, err = e.checkLoss(status.Term, claimTimeout)
+	} else if !mayHaveServed {
+		claim, err = e.checkLoss(status.Term, witnessPatience)
 	}
 	switch {
-	case errors.Is(err, store.ErrParted) && !e.behindBackup(record):
+	case errors.Is(err, store.ErrParted) && !stopped:
 		e.cfg.Log.Error(errBehindBackup.Error())
 		return e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.LackedIn = status.Term })
-	case err == nil && e.behindBackup(record) && claim.Turn <= 1: // Nobody has taken this archive over, so it has only lost the evidence.
+	case stopped && (err != nil || claim.Turn <= 1): // An archive that nobody has taken over has only lost the evidence.
 		return errBehindBackup
 	case errors.Is(err, store.ErrBehind): // It has lost the lead.
 		return err
 	}
 	excuse() // The record may have to wait, as on full disks.
 	if err != nil {
-		return err
+		e.cfg.Log.Warn("serving without the archive's word that the ledger has not been rolled back", "error", err)
 	}
 	return e.changeArchiveRecord(func(r *store.ArchiveRecord) {
 		r.ComparedIn = epoch
 		r.LackedIn = 0
 	})
+}
+
+// checkLoss returns within the given time, even if the archive's client does not.
+func (e *engine) checkLoss(term uint64, patience time.Duration) (pack.Claim, error) {
+	ctx, cancel := context.WithTimeout(e.ctx, patience)
+	defer cancel()
+	var claim pack.Claim
+	done := make(chan error, 1)
+	e.users.Go(func() {
+		var err error
+		if claim, err = pack.ReadClaim(ctx, e.cfg.Archive); err == nil {
+			err = e.asShipper(term).CheckLoss(ctx, claim)
+		}
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return claim, err
+	case <-ctx.Done():
+		return pack.Claim{}, ctx.Err()
+	}
 }
 
 // hearBackup comes before a force. It commits what the backup shows to be committed, and says how far each of the two goes.
