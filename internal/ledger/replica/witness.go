@@ -80,7 +80,7 @@ func (e *engine) witnessLoop() {
 
 func (e *engine) compareWithBackup() error {
 	status := e.currentStatus()
-	if !status.Leader || !e.hasWitness() || e.witnessed() || e.store.Mark().Term != status.Term {
+	if !status.Leader || !e.hasWitness() || e.store.Mark().Term != status.Term {
 		return nil
 	}
 	epoch := e.store.Applied().Epoch
@@ -91,7 +91,7 @@ func (e *engine) compareWithBackup() error {
 	excuse := func() { e.witnessing.excused.Store(epoch) }
 	var claim pack.Claim
 	// An earlier release records no comparison, and may have served this epoch.
-	mayHaveServed := record.ComparedIn == 0 || e.witnessing.excused.Load() == epoch
+	mayHaveServed := record.ComparedIn == 0 || e.witnessed() || e.witnessing.excused.Load() == epoch
 	stopped := e.behindBackup(record)
 	if stopped {
 		claim, err = e.checkLoss(status.Term, claimTimeout)
