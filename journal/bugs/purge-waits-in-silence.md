@@ -10,4 +10,6 @@
 
 **Cost.** `status` also fails while the leader takes over two minutes to index packs again after an expiry.
 
+**Wrong guesses.** That the same rule suits archiving, and may count from an earlier failure. In the drill `archive`, `status` then failed through the whole backlog after an outage.
+
 **Test.** `TestAPurgeThatWaitsForLongIsAProblem`.

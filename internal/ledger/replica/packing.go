@@ -60,6 +60,8 @@ type chore struct {
 	name, reported string
 	// failingSince is the time of the first try since the last that succeeded, or zero.
 	failingSince time.Time
+	// behindSince is that of the first of an unbroken run of tries that ended in store.ErrBehind.
+	behindSince time.Time
 }
 
 // stalled reports whether every try has failed for stalledAfter.
@@ -69,13 +71,20 @@ func (c *chore) stalled() bool {
 
 // done returns how long to wait before the next try.
 func (c *chore) done(err error) time.Duration {
+	behind := errors.Is(err, store.ErrBehind)
+	if behind {
+		c.behindSince = cmp.Or(c.behindSince, time.Now())
+	} else {
+		c.behindSince = time.Time{}
+	}
 	if err == nil || c.ctx.Err() != nil {
 		c.failingSince = time.Time{}
 		c.forgetFailure()
 		return packPause
 	}
 	c.failingSince = cmp.Or(c.failingSince, time.Now())
-	if errors.Is(err, store.ErrBehind) && !c.stalled() {
+	// A try at archiving or indexing can work through a long backlog before it ends so. A purge that waits for either says that itself.
+	if behind && (c.name == archiveChore || c.name == indexChore || time.Since(c.behindSince) <= stalledAfter) {
 		c.forgetFailure()
 		return behindPause
 	}

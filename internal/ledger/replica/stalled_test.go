@@ -26,6 +26,14 @@ func TestAPurgeThatWaitsForLongIsAProblem(t *testing.T) {
 		purge.done(store.ErrWatching)
 		require.Equal(t, []string{"cannot purge: " + store.ErrWatching.Error()}, e.archiveFailures())
 
+		archiver := chore{engine: e, name: archiveChore}
+		archiver.done(store.ErrBehind)
+		purge.done(errFull)
+		time.Sleep(2 * stalledAfter)
+		archiver.done(store.ErrBehind)
+		purge.done(store.ErrBehind)
+		require.Empty(t, e.archiveFailures(), "neither a backlog nor an outage that has ended is a wait")
+
 		purge.done(nil)
 		purge.done(store.ErrBehind)
 		require.Empty(t, e.archiveFailures())
