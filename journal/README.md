@@ -218,4 +218,5 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Tests that had been weakened](weakened-tests.md)
 - [A proof that binds](binding-proof.md)
 - [What the fixes cost a check](cost-of-fixes.md)
+- [Tests that took a stall for a failure](stalls-in-tests.md)
 - [Promises that the manual had lost](promises-in-the-manual.md)

@@ -9,3 +9,5 @@ With checks made half a second slower, and 1.5 s before the comparison, three ru
 **Fix.** The loops end by themselves, and the script waits for them before it reads. So every returned verdict is now compared.
 
 Under the same conditions none of 20 runs then lacked a verdict. One of them failed in another way: `recover` met a list that the leader had just replaced, and gave up.
+
+Once that was mended too, the step as CI plays it passed 20 runs of 20, on three cores of a busy machine.
