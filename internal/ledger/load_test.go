@@ -43,8 +43,9 @@ func startLoad(t *testing.T, cluster *ledgertest.Cluster) *load {
 				rival := p
 				rival.Body = []byte("rival")
 				// With no deadline a save is given up after five seconds, and some tests' outages last about that long.
-				saving, cancel := context.WithTimeout(ctx, ledgertest.Patience)
-				l.note(ctx, c, p.Epoch, c.SaveAll(saving, []ledger.Proposal{p, rival}))
+				// The last one is not given up either, or it could be saved after the load has ended.
+				saving, cancel := context.WithTimeout(t.Context(), ledgertest.Patience)
+				l.note(t.Context(), c, p.Epoch, c.SaveAll(saving, []ledger.Proposal{p, rival}))
 				cancel()
 			}
 		})
