@@ -25,4 +25,18 @@ Three more pairs, with bd9b0fa2, met a busier host:
 | The wait at p99, ms | 514, 116, 112 | 756, 353, 93 |
 | Missed in a million | 460, 0, 0 | 1,925, 88, 0 |
 
+Three more, with c2f809fe, which checks each verifier's clock in its roll call and looks for each ask's plan:
+
+| | 217042ec | c2f809fe |
+|---|---|---|
+| The cores' wait for their host, s | 4.1, 36.8, 11.8 | 3.9, 7.6, 2.9 |
+| Coordinators' CPU a check, µs | 1,048, 1,055, 1,045 | 1,081, 1,070, 1,075 |
+| Replicas' | 407, 327, 403 | 435, 429, 436 |
+| The wait at p99, ms | 246, 305, 130 | 82, 92, 81 |
+| Missed in a million | 0, 33, 0 | 0, 0, 0 |
+| Provable that were confirmed | 96.2, 96.5, 98.1% | 98.7, 98.6, 98.6% |
+
+The coordinators' median is 2.6% higher, and outside the first column's range. Longer waits make larger batches, so some of that may be the host's too. An earlier set, with 23ee1557, is void: its cores waited for 555 to 2,734 s, and both programs missed most checks.
+The lab's provers have a fixed time to sign, so no run shows what it costs that the Go prover no longer signs ahead.
+
 The costs in availability are in the changelog, and in [the binding proof](binding-proof.md).
