@@ -48,7 +48,7 @@ func (f fingerprint) differs(other fingerprint) bool {
 // final is the last index that nothing may replace. A sole voter commits by writing.
 func (n *Node) final() uint64 {
 	if n.alone(n.membership) && n.membershipIndex <= n.applied {
-		return max(n.applied, min(n.durable.Index, n.last.Index))
+		return max(n.applied, n.readable())
 	}
 	return n.applied
 }
@@ -57,9 +57,18 @@ func (n *Node) alone(membership entry.Membership) bool {
 	return slices.Equal(membership.Voters(), []string{n.cfg.Name})
 }
 
+// readable is the last written entry that no write on its way replaces. The disk may already lack any later one.
+func (n *Node) readable() uint64 {
+	end := min(n.durable.Index, n.last.Index)
+	for _, cut := range n.unwritten.cuts {
+		end = min(end, cut-1)
+	}
+	return end
+}
+
 // holds reports whether the written log has the entry.
 func (n *Node) holds(at entry.Position) bool {
-	if at.Index > min(n.durable.Index, n.last.Index) {
+	if at.Index > n.readable() {
 		return false
 	}
 	term, err := n.cfg.Log.Term(at.Index)
@@ -82,7 +91,7 @@ func (n *Node) excludes(theirs fingerprint) bool {
 
 // sumOf returns the sum in an entry's fingerprint, or 0 if the log lacks that entry.
 func (n *Node) sumOf(at entry.Position) uint64 {
-	if f := n.fingerprint(min(at.Index, n.durable.Index, n.last.Index)); f.Position == at {
+	if f := n.fingerprint(min(at.Index, n.readable())); f.Position == at {
 		return f.sum
 	}
 	return 0
