@@ -6,10 +6,10 @@
 
 **Cause.** The cut-off was a date, and clocks that agreed were believed.
 
-**Fix.** The ledger already records how much the date gained in each leap and each stop. The cut-off now moves back by those gains, for verdicts from before them. A gain from before the period was set is believed: an operator chose that period by those dates. That is also the way to catch up after a long stop.
+**Fix.** The ledger already records how much the date gained in each leap and each stop. The cut-off now moves back by those gains, for verdicts from before them.
 
 **Cost.** After a stop of every replica, or a restore, earlier verdicts are kept that much longer.
 
-**Since then** [the least age is counted in the same way](least-age-with-all-clocks-ahead.md). Verdicts still expire early if a period is set while every clock is ahead. At cluster version 1 no leap is recorded.
+**Since then** [the least age is counted in the same way](least-age-with-all-clocks-ahead.md), and setting a period accepts no date. At cluster version 1 no leap is recorded.
 
 **Test.** `TestNothingExpiresEarlyWhenEveryClockIsAhead`.

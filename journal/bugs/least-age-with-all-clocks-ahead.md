@@ -4,14 +4,15 @@
 
 **How it shows.** If the clocks of all nodes leap by more than a tenant's least age, an erasure covers verdicts that it should keep.
 
-**Cause.** The least age is counted by dates.
+**Cause.** The least age was counted by dates. The first fix counted it in measured time, as retention is, but both still accepted the date on which they were set.
 
-**Fix.** It is counted in measured time, as retention is.
+**Fix.** No gain of the date in a leap or a stop counts, whenever the period or the least age was set.
 
-**Cost.** A stop of every replica, or a leap of the clocks, does not count towards the least age until that is set again, so an erasure keeps that much more.
+**Cost.** Verdicts from before a stop of every replica, a restore or a leap are kept that much longer, up to one whole period. Setting the period again no longer shortens that.
 
-**Test.** `TestALeastAgeHoldsWhenEveryClockIsAhead`.
+**Tests.** `TestALeastAgeHoldsWhenEveryClockIsAhead` and `TestNothingExpiresEarlyWhenEveryClockIsAhead`.
 
-**Open.** A period or a least age that is set while every clock is ahead accepts the wrong date. `TestKnownAPeriodThatIsSetWhileEveryClockIsAheadDeletesNothingEarly` shows it.
+**Wrong guesses.** A fix for leaps alone was once taken back, since the drill `retention` let its days pass by leaps of the wall clocks. To age its verdicts by a stop would have kept the other half of the bug.
+The drill now moves every node's monotonic clock with its wall clock, as real days do.
 
-**What was tried.** `DateAtAge` was made to believe no measured leap, which cured that unless all replicas had restarted too. It was taken back, since the drill `retention` lets its days pass by such leaps, and nothing then expired. The fix needs that drill to age verdicts in another way first.
+**What is left.** At cluster version 1 no leap is recorded.

@@ -19,6 +19,7 @@ const (
 	wordStep      = iota // seconds to add to the wall clock
 	wordSlowFrom         // CLOCK_MONOTONIC_RAW runs 8% slow from this reading
 	wordSlowUntil        // to this one
+	wordPassed           // seconds to add to both the wall clock and the monotonic one, though no timer fires sooner
 	clockWords
 )
 
@@ -29,20 +30,22 @@ import (
 	"unsafe"
 )
 
-var promisesClock = new([3]int64)
+var promisesClock = new([4]int64)
 
 func init() {
 	if path, set := Getenv("PROMISES_CLOCK"); set {
 		fd, _ := Open(path, O_RDONLY|O_CLOEXEC, 0)
-		words, err := Mmap(fd, 0, 24, PROT_READ, MAP_SHARED)
+		words, err := Mmap(fd, 0, 32, PROT_READ, MAP_SHARED)
 		if err != nil {
 			panic(err)
 		}
-		promisesClock = (*[3]int64)(unsafe.Pointer(&words[0]))
+		promisesClock = (*[4]int64)(unsafe.Pointer(&words[0]))
 	}
 }
 
 func PromisesStep() int64 { return atomic.LoadInt64(&promisesClock[0]) }
+
+func PromisesPassed() int64 { return atomic.LoadInt64(&promisesClock[3]) }
 
 //go:nosplit
 func promisesSlow(trap, clock, result uintptr) {
@@ -59,24 +62,37 @@ const timeAddition = `package time
 
 import "syscall"
 
-func promisesStep() int64 { return syscall.PromisesStep() }
+func promisesPassedNs() int64 { return syscall.PromisesPassed() * 1e9 }
+
+func promisesNow(sec, mono int64) (int64, int64) {
+	passed := syscall.PromisesPassed()
+	return sec + syscall.PromisesStep() + passed, mono + passed*1e9
+}
 `
 
 // clockOverlay writes changed copies of two packages of the standard library to dir, and gives the file for go build -overlay.
 func clockOverlay(goroot, dir string) (string, error) {
 	files := map[string][]byte{"syscall/promises.go": []byte(syscallAddition), "time/promises.go": []byte(timeAddition)}
-	for name, edit := range map[string]struct{ after, add string }{
-		"syscall/syscall_linux.go": {"r1, r2, errno = linux.Syscall6(trap, a1, a2, a3, a4, a5, a6)\n", "promisesSlow(trap, a1, a2)\n"},
-		"time/time.go":             {"func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n", "sec += promisesStep()\n"},
+	type edit struct{ after, add string }
+	for name, edits := range map[string][]edit{
+		"syscall/syscall_linux.go": {{"r1, r2, errno = linux.Syscall6(trap, a1, a2, a3, a4, a5, a6)\n", "promisesSlow(trap, a1, a2)\n"}},
+		"time/time.go": {
+			{"func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n", "sec, mono = promisesNow(sec, mono)\n"},
+			{"return subMono(runtimeNano()-startNano", "+promisesPassedNs()"},
+			{"return subMono(t.ext, runtimeNano()-startNano", "+promisesPassedNs()"},
+		},
 	} {
 		text, err := os.ReadFile(filepath.Join(goroot, "src", name))
 		if err != nil {
 			return "", err
 		}
-		if bytes.Count(text, []byte(edit.after)) != 1 {
-			return "", fmt.Errorf("this Go's %s does not have %q once", name, edit.after)
+		for _, edit := range edits {
+			if bytes.Count(text, []byte(edit.after)) != 1 {
+				return "", fmt.Errorf("this Go's %s does not have %q once", name, edit.after)
+			}
+			text = bytes.Replace(text, []byte(edit.after), []byte(edit.after+edit.add), 1)
 		}
-		files[name] = bytes.Replace(text, []byte(edit.after), []byte(edit.after+edit.add), 1)
+		files[name] = text
 	}
 	replace := map[string]string{}
 	for name, text := range files {
@@ -132,6 +148,13 @@ func (s *site) setClock(machine string, word int, value int64) error {
 func (n *nodes) stepClocks(wrongBy time.Duration, machines ...string) {
 	for _, machine := range machines {
 		n.fail(n.site.setClock(machine, wordStep, int64(wrongBy/time.Second)))
+	}
+}
+
+// passTime makes it seem to the machines that so much more time has passed than truly has, as if they had been paused.
+func (n *nodes) passTime(inAll time.Duration, machines ...string) {
+	for _, machine := range machines {
+		n.fail(n.site.setClock(machine, wordPassed, int64(inAll/time.Second)))
 	}
 }
 

@@ -23,7 +23,7 @@ func (d *drill) expireAmidFaults() {
 	skipTo := func(ahead time.Duration, dead ...string) {
 		d.endsEpoch()
 		d.kill(dead...)
-		d.stepClocks(ahead, slices.Concat(d.names, coordinatorNames, verifierNames, []string{commandLine})...)
+		d.passTime(ahead, slices.Concat(d.names, coordinatorNames, verifierNames, []string{commandLine})...)
 		d.settled(dead...)
 		d.serves("once days had passed")
 	}

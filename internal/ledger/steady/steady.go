@@ -169,16 +169,15 @@ func (t Timeline) OlderThan(tenant string, age time.Duration, steadyMs int64) ui
 }
 
 // DateAtAge returns a date, no later than that age before now, by which a verdict has that age in time that was measured.
-// What the date gained in a leap or a stop is left out, since every clock may be ahead, unless it came before the date believedMs.
-func (t Timeline) DateAtAge(age time.Duration, nowMs, believedMs int64) int64 {
+// What the date gained in a leap or a stop is left out, since every clock may be ahead.
+func (t Timeline) DateAtAge(age time.Duration, nowMs int64) int64 {
 	byDates := nowMs - age.Milliseconds()
 	dateMs := byDates
 	for _, start := range slices.Backward(t.starts) {
-		gainedMs := start.AfterMs - start.BeforeMs + start.UnmeasuredMs
-		if dateMs >= start.AfterMs || gainedMs > 0 && start.AfterMs <= believedMs {
+		if dateMs >= start.AfterMs {
 			break
 		}
-		dateMs -= gainedMs
+		dateMs -= start.AfterMs - start.BeforeMs + start.UnmeasuredMs
 	}
 	return min(dateMs, byDates)
 }

@@ -35,11 +35,7 @@ func (s *Service) boundAtLeastAge(ctx context.Context, tenant string, head ledge
 	if err != nil {
 		return bound{}, err
 	}
-	var believedMs int64
-	if p, set := policies.Get(snapshot, tenant); set {
-		believedMs = p.SetMs
-	}
-	return s.boundAt(ctx, tenant, head, age, time.UnixMilli(snapshot.Timeline().DateAtAge(age, now.UnixMilli(), believedMs)))
+	return s.boundAt(ctx, tenant, head, age, time.UnixMilli(snapshot.Timeline().DateAtAge(age, now.UnixMilli())))
 }
 
 // boundAt ends before the first verdict that may be younger than an age, and may have been saved from a date on.

@@ -17,8 +17,6 @@ const maxLabelBytes = 200
 // A policy keeps a tenant's younger verdicts from erasure.
 type policy struct {
 	LeastAgeDays uint32 `json:"least_age_days,omitzero"`
-	// SetMs is when it was set. The stops of the ledger before that count towards an age. If it is 0, none do.
-	SetMs int64 `json:"set_ms,omitzero"`
 	// Holds is the count that 0.3.0 kept. Nothing reads it, since a recovery can bring back a hold without its count.
 	Holds int `json:"holds,omitzero"`
 }
@@ -115,7 +113,7 @@ func (s *Service) putLeastAge(r *web.Request) (any, error) {
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		policies.Read(tx, r.Tenant)
-		policies.Put(tx, r.Tenant, policy{LeastAgeDays: *wanted.Days, SetMs: tx.Now().UnixMilli()})
+		policies.Put(tx, r.Tenant, policy{LeastAgeDays: *wanted.Days})
 		tx.Describe("set the least age of %s to %d days", r.Tenant, *wanted.Days)
 		return api.LeastAge{Days: *wanted.Days}, nil
 	})

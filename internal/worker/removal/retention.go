@@ -65,9 +65,8 @@ func cutOffIn(snapshot *catalog.Snapshot, name string, now time.Time) time.Time 
 	if byDates.IsZero() {
 		return byDates
 	}
-	// Whoever sets a period goes by the dates of that day, and has a day to think again. Any later gain in the date has nobody's word.
 	period := now.Truncate(day).Sub(byDates)
-	measuredMs := snapshot.Timeline().DateAtAge(period, now.UnixMilli(), tenant.RetentionSet.UnixMilli())
+	measuredMs := snapshot.Timeline().DateAtAge(period, now.UnixMilli())
 	return time.UnixMilli(min(measuredMs, byDates.UnixMilli())).UTC().Truncate(day)
 }
 

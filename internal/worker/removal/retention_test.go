@@ -286,7 +286,8 @@ func TestNothingExpiresEarlyWhenEveryClockIsAhead(t *testing.T) {
 		"twice":                     {1, 405, 25, []steady.Step{step(50, 60, false), step(65, 405, true)}},
 		"they are put right":        {1, 52, 22, []steady.Step{step(50, 400, true), step(401, 51, true)}},
 		"a period has passed since": {1, 431, 401, []steady.Step{step(50, 400, false)}},
-		"the period is set later":   {401, 403, 373, []steady.Step{step(50, 400, false)}},
+		"it is set after a leap":    {401, 403, 23, []steady.Step{step(50, 400, true)}},
+		"it is set after a stop":    {401, 403, 23, []steady.Step{step(50, 400, false)}},
 	} {
 		store := catalogtest.New()
 		for _, step := range c.steps {
