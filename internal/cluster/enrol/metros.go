@@ -1,20 +1,16 @@
 package enrol
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"math"
 	"net"
 	"slices"
-	"strings"
-	"unicode"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/metro"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -24,143 +20,13 @@ import (
 // joinedMetros begins only once no coordinator of release 0.6.0 is left, which would spell the listings back again and again.
 var joinedMetros = version.Since(version.V3, "one metro for nearby verifiers, whatever its names")
 
-// metroKm is the most that a metro is across, as the planner draws them.
-const metroKm = 80
-
-// suburbKm is how near two metros must come to be one by position alone. Baltimore and Washington stay two.
-const suburbKm = 25
-
-// A metroBook gives each metro the name that its listings have.
-type metroBook struct {
-	spellings spelling.Book
-	// joined leads from a usual spelling to an earlier one in the alphabet that means the same metro.
-	joined map[string]string
-}
-
-// Of returns the name for a metro as it was typed.
-func (b metroBook) Of(typed string) string {
-	name := b.spellings.Of(typed)
-	for b.joined[name] != "" {
-		name = b.joined[name]
-	}
-	return name
-}
-
-// A namedMetro is the verifiers that have one spelling.
-type namedMetro struct {
-	name      string
-	words     []string // as spelling keys
-	positions []geo.Point
-	// sited leaves out those on loopback addresses. No other machine's prover can reach them, and a trial on one machine
-	// must list three metros at one place.
-	sited []geo.Point
-}
-
-// joinNearby makes one metro of two that fit in one, if they share a word, as "Denver" and "Denver, CO" do, or one is the
-// other's suburb.
-func (b metroBook) joinNearby(verifiers []api.NodeSpec) {
-	byName := map[string]*namedMetro{}
-	for _, v := range verifiers {
-		name := b.spellings.Of(v.Metro)
-		if byName[name] == nil {
-			byName[name] = &namedMetro{name: name, words: wordsOf(name)}
-		}
-		m := byName[name]
-		m.positions = append(m.positions, geo.Point(v.Position))
-		if host, _, _ := net.SplitHostPort(v.Address); !isLoopback(host) {
-			m.sited = append(m.sited, geo.Point(v.Position))
-		}
-	}
-	// In the order of latitude, a metro need be compared only with the next few.
-	metros := slices.SortedFunc(maps.Values(byName), func(m, other *namedMetro) int {
-		return cmp.Or(cmp.Compare(m.kmNorth(), other.kmNorth()), cmp.Compare(m.name, other.name))
-	})
-	var neighbours [][2]*namedMetro
-	for i, m := range metros {
-		for _, other := range metros[i+1:] {
-			if other.kmNorth()-m.kmNorth() > metroKm {
-				break
-			}
-			if m.sharesAWord(other) && fitInOneMetro(m.positions, other.positions) {
-				b.join(b.Of(m.name), b.Of(other.name))
-			} else if m.adjoins(other) {
-				neighbours = append(neighbours, [2]*namedMetro{m, other})
-			}
-		}
-	}
-	b.joinSuburbs(metros, neighbours)
-}
-
-// joinSuburbs joins the nearest neighbours first, and only if all their names adjoin each other. Otherwise a new verifier
-// between two metros would make them one, and could leave a region with too few.
-func (b metroBook) joinSuburbs(metros []*namedMetro, neighbours [][2]*namedMetro) {
-	parts := map[string][]*namedMetro{}
-	for _, m := range metros {
-		parts[b.Of(m.name)] = append(parts[b.Of(m.name)], m)
-	}
-	slices.SortStableFunc(neighbours, func(p, q [2]*namedMetro) int { return cmp.Compare(p[0].gapKm(p[1]), q[0].gapKm(q[1])) })
-	for _, pair := range neighbours {
-		one, other := b.Of(pair[0].name), b.Of(pair[1].name)
-		apart := func(m *namedMetro) bool {
-			return slices.ContainsFunc(parts[other], func(o *namedMetro) bool { return !m.adjoins(o) })
-		}
-		if one != other && !slices.ContainsFunc(parts[one], apart) {
-			b.join(one, other)
-			parts[min(one, other)] = slices.Concat(parts[one], parts[other])
-		}
-	}
-}
-
-func wordsOf(name string) (keys []string) {
-	for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
-		keys = append(keys, spelling.Key(word))
-	}
-	return keys
-}
-
-func (m *namedMetro) kmNorth() float64 {
-	return slices.MinFunc(m.positions, func(p, q geo.Point) int { return cmp.Compare(p.Lat, q.Lat) }).Lat * geo.KmPerDegree
-}
-
-func (m *namedMetro) sharesAWord(other *namedMetro) bool {
-	return slices.ContainsFunc(m.words, func(word string) bool { return slices.Contains(other.words, word) })
-}
-
-func (m *namedMetro) adjoins(other *namedMetro) bool {
-	return m.gapKm(other) <= suburbKm && fitInOneMetro(m.positions, other.positions)
-}
-
-// gapKm is in whole kilometres, so that every processor puts neighbours in the same order.
-func (m *namedMetro) gapKm(other *namedMetro) float64 {
-	least, _ := kmBetween(m.sited, other.sited)
-	return math.Round(least)
-}
-
-func fitInOneMetro(some, others []geo.Point) bool {
-	_, most := kmBetween(some, others)
-	return most <= metroKm
-}
-
-func kmBetween(some, others []geo.Point) (least, most float64) {
-	least = math.Inf(1)
-	for _, p := range some {
-		for _, q := range others {
-			km := geo.DistanceKm(p, q)
-			least = min(least, km)
-			most = max(most, km)
-		}
-	}
-	return least, most
-}
-
-func (b metroBook) join(one, other string) {
-	if one != other {
-		b.joined[max(one, other)] = min(one, other)
-	}
-}
-
 // usualMetros returns the names for listings, once the changed descriptions are stored.
-func usualMetros(s *catalog.Snapshot, changed ...api.NodeSpec) metroBook {
+func usualMetros(s *catalog.Snapshot, changed ...api.NodeSpec) metro.Book {
+	return MetrosAt(s.Version(), s, changed...)
+}
+
+// MetrosAt returns the names that listings would have at a cluster version, with some verifiers changed or added.
+func MetrosAt(active version.Cluster, s *catalog.Snapshot, changed ...api.NodeSpec) metro.Book {
 	var specs []api.NodeSpec
 	for _, node := range WithRole(s, identity.Verifier) {
 		spec := node.Spec
@@ -174,15 +40,15 @@ func usualMetros(s *catalog.Snapshot, changed ...api.NodeSpec) metroBook {
 			specs = append(specs, spec)
 		}
 	}
-	metros := make([]string, len(specs))
-	for i := range specs {
-		metros[i] = specs[i].Metro
+	sites := make([]metro.Site, len(specs))
+	for i, spec := range specs {
+		host, _, _ := net.SplitHostPort(spec.Address)
+		sites[i] = metro.Site{Metro: spec.Metro, Position: geo.Point(spec.Position), Trial: isLoopback(host)}
 	}
-	book := metroBook{spelling.Usual(metros), map[string]string{}}
-	if joinedMetros.On(s.Version()) {
-		book.joinNearby(specs)
+	if joinedMetros.On(active) {
+		return metro.Joined(sites)
 	}
-	return book
+	return metro.Spelt(sites)
 }
 
 // ListedMetros returns the spelling that most current listings have for each metro. No challenge may name a listing with

@@ -73,9 +73,11 @@ func TestSuburbsAreOneMetroWhateverTheirNames(t *testing.T) {
 }
 
 func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
-	book := usualMetros(catalog.New(catalogtest.New()).Snapshot())
-	book.joinNearby([]api.NodeSpec{{Metro: "A", Address: "127.0.7.21:7402"}, {Metro: "B", Address: "localhost:7402"}, {Metro: "C", Address: "[::1]:7402"}})
-	require.Empty(t, book.joined)
+	trial := []api.NodeSpec{{Metro: "A", Address: "127.0.7.21:7402"}, {Metro: "B", Address: "localhost:7402"}, {Metro: "C", Address: "[::1]:7402"}}
+	book := usualMetros(catalog.New(catalogtest.New()).Snapshot(), trial...)
+	for _, spec := range trial {
+		require.Equal(t, spec.Metro, book.Of(spec.Metro))
+	}
 }
 
 func TestATownBetweenTwoMetrosDoesNotMakeThemOne(t *testing.T) {

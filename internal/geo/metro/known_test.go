@@ -1,20 +1,19 @@
 //go:build known
 
-package enrol
+package metro
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/api"
 	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/geo"
 )
 
 func TestKnownWideMetrosThatMeetInOneTownCountApart(t *testing.T) {
-	book := metroBook{joined: map[string]string{}}
-	book.joinNearby([]api.NodeSpec{
-		{Metro: "North"}, {Metro: "North", Position: api.Point{Lat: 0.5}}, {Metro: "South"}, {Metro: "South", Position: api.Point{Lat: -0.5}},
+	book := Joined([]Site{
+		{Metro: "North"}, {Metro: "North", Position: geo.Point{Lat: 0.5}}, {Metro: "South"}, {Metro: "South", Position: geo.Point{Lat: -0.5}},
 	})
 	knowntest.Fails(t, "one-metro-three-names", func(t require.TestingT) { require.Equal(t, book.Of("North"), book.Of("South")) })
 }
