@@ -23,9 +23,9 @@ cp packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/regioncheck.conf"
 
 # unit ROLE OPS_PORT [DATA_FOLDER [FLAG]]
 unit() {
-	before=/@BEFORE@/d
-	if [ "$1" = verifier ]; then before="s|@BEFORE@|ExecStartPre=-+/usr/bin/regioncheck inspect-host|"; fi
-	sed -e "$before" -e "s|@FOLDERS@|regioncheck-$1${3:+ $3}|" \
+	needs=network-online.target
+	if [ "$1" = verifier ]; then needs="$needs regioncheck-inspect-host.service"; fi
+	sed -e "s|@NEEDS@|$needs|" -e "s|@FOLDERS@|regioncheck-$1${3:+ $3}|" \
 		-e "s|@FLAGS@|--credentials /var/lib/regioncheck-$1${3:+ --data /var/lib/$3}${4:+ $4}|" \
 		-e "s|@OPS_PORT@|$2|" -e "s|@ROLE@|$1|g" \
 		packaging/systemd/regioncheck.service.in >"$units/regioncheck-$1.service"
@@ -33,7 +33,7 @@ unit() {
 unit ledger 9401 regioncheck-data
 unit coordinator 9402 "" --max-notice=100s # within the unit's TimeoutStopSec
 unit verifier 9403
-cp packaging/systemd/regioncheck-agent.service "$units/"
+cp packaging/systemd/*.service "$units/"
 
 name=regioncheck-$version-linux-$arch
 tar -C "$root" --owner=0 --group=0 --sort=name --transform "s|^usr|$name|" -czf "$out/$name.tar.gz" usr

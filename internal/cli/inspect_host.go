@@ -2,28 +2,39 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/verifier/stamp"
 )
 
 func inspectHostCommand() *cobra.Command {
-	return &cobra.Command{
+	var watch bool
+	cmd := &cobra.Command{
 		Use:     "inspect-host",
 		Short:   "As root, tell this host's verifiers whether they can trust packet stamps",
-		Example: "  regioncheck inspect-host",
+		Example: "  regioncheck inspect-host --watch",
 		Hidden:  true,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			found, err := stamp.InspectHost()
-			if err != nil {
-				return fmt.Errorf("cannot rule out IPsec, nfqueue and tcx: %w", err)
+			said := ""
+			for {
+				found, err := stamp.InspectHost()
+				if err != nil {
+					return fmt.Errorf("cannot rule out IPsec, nfqueue and tcx: %w", err)
+				}
+				if found != "" && said == "" {
+					fmt.Fprintf(cmd.OutOrStdout(), "This host has %s, so its verifiers use no stamps over UDP.\n", found)
+				}
+				said = found
+				if !watch || sleep.For(cmd.Context(), time.Second) != nil {
+					return nil //nolint:nilerr // A signal is how a watch ends.
+				}
 			}
-			if found != "" {
-				fmt.Fprintf(cmd.OutOrStdout(), "This host has %s, so a verifier that starts now uses no stamps over UDP.\n", found)
-			}
-			return nil
 		},
 	}
+	cmd.Flags().BoolVar(&watch, "watch", false, "look again every second, until stopped")
+	return cmd
 }

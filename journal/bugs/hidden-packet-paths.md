@@ -7,11 +7,12 @@
 **Cause.** Only kinds of interface were checked.
 
 **Fix.** With an ingress or clsact qdisc, or `seg6_enabled`, the verifier reads the clock. IPsec policy and eBPF without a qdisc need privileges to see, as nfqueue does.
-So the verifier's unit first runs `inspect-host` as root, which leaves a file in `/run` if it finds one.
+So a unit of its own runs `inspect-host --watch` as root, which looks every second, and keeps a file in `/run` while it finds one or cannot tell. The verifier looks for that file, and at `seg6_enabled`, four times a second.
+The first fix looked only before each start, and took a failed look for a clean host.
 
 **Cost.** Discs on such hosts are about a quarter larger.
 
-**Test.** Three cases in `.ci/stamps`.
+**Test.** Five cases in `.ci/stamps`. The units themselves were not run, since no systemd was at hand.
 
 ## What is left, and why
 
@@ -19,7 +20,7 @@ An eBPF program that is attached by `tcx` has no qdisc, and an IPsec policy has 
 
 | Option | Outcome |
 |---|---|
-| Ask the kernel, with `CAP_NET_ADMIN` | Built as a separate step before the start, so that the verifier has no privilege. It misses what is added later, and a kernel module. |
+| Ask the kernel, with `CAP_NET_ADMIN` | Built as a separate process, so that the verifier has no privilege. It misses a kernel module. |
 | Look for IPsec's ciphers in `/proc/crypto` | Not built. The kernel that was at hand has no ESP, so neither the bug nor the cure could be tried. |
 | Never believe a stamp over UDP | Built, by clearing every stamp in `receiveOn`, and undone. It is sound, but a fifth to three quarters of the honest provers who can be confirmed no longer are, on every host. |
 
@@ -33,5 +34,5 @@ That build and 8480b1d5 took turns three times, on a fresh machine with 32 cores
 
 The verifier's own queue then decides the verdict, which the brief rules out. That is a worse bug than the one that it cures.
 
-So one that is added while a verifier runs goes unnoticed until its next start. Each needs the root of the verifier's host to have installed code that joins strangers' packets, which makes that verifier a liar, and the default rule survives one of those, but not a whole fleet that is set up so.
+So one that is added while a verifier runs goes unnoticed for up to 1.25 s. The kernel announces no tcx program, so only polling can find one. Each needs the root of the verifier's host to have installed code that joins strangers' packets, which makes that verifier a liar, and the default rule survives one of those, but not a whole fleet that is set up so.
 No trip has been seen timed short in this way.

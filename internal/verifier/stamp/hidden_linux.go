@@ -12,19 +12,21 @@ import (
 )
 
 // hiddenPaths reports whether packets may be joined, unpacked or redirected after they are stamped, with no interface to show
-// it: by tc filters, which include most eBPF programs, by IPv6 segment routing or by a joiner.
-// Each can hand a packet to any interface.
+// it: by tc filters, which include most eBPF programs, or by a joiner. Each can hand a packet to any interface.
 func hiddenPaths() (bool, error) {
-	if on, _ := os.ReadFile("/proc/sys/net/ipv6/conf/all/seg6_enabled"); len(on) > 0 && !bytes.Equal(on, []byte("0\n")) {
-		return true, nil
-	}
-	if _, err := os.Stat(joinerNote); err == nil {
-		return true, nil
-	}
 	if found, _ := findJoiner(); found != "" { // Without privileges it finds none.
 		return true, nil
 	}
 	return hasIngressQdisc()
+}
+
+// unannouncedPaths is hiddenPaths for those that must be polled: IPv6 segment routing, and a joiner that InspectHost has found.
+func unannouncedPaths() bool {
+	if on, _ := os.ReadFile("/proc/sys/net/ipv6/conf/all/seg6_enabled"); len(on) > 0 && !bytes.Equal(on, []byte("0\n")) {
+		return true
+	}
+	_, err := os.Stat(joinerNote)
+	return err == nil
 }
 
 // hasIngressQdisc reports whether any interface has the queueing discipline that holds filters for arriving packets.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,14 +26,21 @@ type ingress struct {
 	raw     syscall.RawConn
 	direct  map[int32]bool // by index, or nil if they must be listed again
 	discard func(fd uintptr)
+
+	// unannounced is what unannouncedPaths said when it was last polled.
+	unannounced bool
+	polled      time.Time
 }
+
+// pollEvery is how often a verifier that gets packets looks for what the kernel does not announce.
+const pollEvery = 250 * time.Millisecond
 
 func newIngress() (*ingress, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, fmt.Errorf("watch the network interfaces: %w", err)
 	}
-	g := &ingress{changes: os.NewFile(uintptr(fd), "netlink")}
+	g := &ingress{changes: os.NewFile(uintptr(fd), "netlink"), unannounced: unannouncedPaths()}
 	g.raw, _ = g.changes.SyscallConn() // fails only on a nil file
 	g.discard = g.discardChanges
 	if err = unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_LINK | unix.RTMGRP_TC}); err == nil {
@@ -50,10 +58,20 @@ func (g *ingress) close() error { return g.changes.Close() }
 // until they can.
 func (g *ingress) refresh() (changed bool) {
 	_ = g.raw.Control(g.discard) // fails only once closed
+	if time.Since(g.polled) >= pollEvery {
+		g.poll()
+	}
 	if changed = g.direct == nil; changed {
 		_ = control(g.raw, g.list)
 	}
 	return changed
+}
+
+func (g *ingress) poll() {
+	g.polled = time.Now()
+	if now := unannouncedPaths(); now != g.unannounced {
+		g.unannounced, g.direct = now, nil
+	}
 }
 
 func (g *ingress) discardChanges(fd uintptr) {
@@ -87,7 +105,7 @@ func (g *ingress) list(socket int) error {
 	}
 	g.direct = make(map[int32]bool, len(all))
 	for index := range all {
-		g.direct[index] = all.direct(index) && (!hidden || index == loopbackIndex)
+		g.direct[index] = all.direct(index) && (!hidden && !g.unannounced || index == loopbackIndex)
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 package stamp
 
 // A joiner is something that can put packets together after they are stamped, and that the kernel shows only to a
-// privileged process. A verifier faces strangers and should have no privileges, so its unit has InspectHost run first.
+// privileged process. A verifier faces strangers and should have no privileges, so another process runs InspectHost for it.
 
 import (
 	"errors"
@@ -13,17 +13,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// joinerNote exists if InspectHost last found a joiner.
+// joinerNote exists if InspectHost last found a joiner, or could not rule one out.
 const joinerNote = "/run/regioncheck-packet-joiner"
 
-// InspectHost returns the name of a joiner, if it finds one, and leaves word for the verifiers that start later.
+// InspectHost returns the name of a joiner, if it finds one, and leaves word for the host's verifiers.
 func InspectHost() (string, error) {
 	found, err := findJoiner()
 	if found != "" {
 		return found, os.WriteFile(joinerNote, []byte(found+"\n"), 0o600)
 	}
 	if err != nil {
-		return "", err
+		return "", errors.Join(err, os.WriteFile(joinerNote, []byte("unknown\n"), 0o600))
 	}
 	return "", os.RemoveAll(joinerNote)
 }
