@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/cli/plan/search"
 	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/metro"
 	"regioncheck/internal/geo/places"
 	"regioncheck/internal/geo/region"
 )
@@ -25,7 +26,7 @@ const (
 
 const (
 	// MetroKm is how wide a metro may be.
-	MetroKm = 80
+	MetroKm = metro.WidthKm
 	// ApartKm is how near a new verifier may be to another.
 	ApartKm = 3
 

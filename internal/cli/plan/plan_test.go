@@ -164,3 +164,14 @@ func TestRefusals(t *testing.T) {
 		assert.ErrorContains(t, err, cause)
 	}
 }
+
+func TestSuburbsCountWithTheirCity(t *testing.T) {
+	q := question(t)
+	for i, name := range []string{"North", "East", "South", "West", "Middle"} {
+		q.Existing = append(q.Existing, places.Verifier{ID: name, Metro: name, Position: geo.Destination(q.Regions[0].Shape.Centre(), 72*float64(i), 10), ErrorKm: 0.1})
+	}
+	q.Kept, q.Budget = q.Existing, len(q.Existing)
+	p := made(t, q)
+	assert.NotEmpty(t, p.Regions[0].Refusal, "a cluster would list them in one metro")
+	assert.Zero(t, p.Expected.After)
+}

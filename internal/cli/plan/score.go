@@ -62,7 +62,7 @@ func (q *Question) landed(fleet []places.Verifier, draw uint64) []places.Verifie
 
 func (q *Question) trial(r Region, fleet []places.Verifier) forecast.Trial {
 	t := forecast.Trial{Region: r.Shape, Speed: q.Speed, Link: q.Link}
-	for _, v := range fleet {
+	for _, v := range places.AsListed(fleet) {
 		t.Fleet = append(t.Fleet, pick.Verifier{Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm})
 	}
 	return t

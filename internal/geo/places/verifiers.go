@@ -7,11 +7,13 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"regioncheck/internal/base/sheet"
 	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/metro"
 )
 
 // MaxRows is the most rows in a table.
@@ -54,6 +56,19 @@ func ReadVerifiers(file []byte, errorKm float64) (fleet []Verifier, ignored []st
 		fleet[i].Metro = usual.Of(fleet[i].Metro)
 	}
 	return fleet, ignored, err
+}
+
+// AsListed returns a fleet with the metros that a cluster would list it in.
+func AsListed(fleet []Verifier) []Verifier {
+	sites := make([]metro.Site, len(fleet))
+	for i, v := range fleet {
+		sites[i] = metro.Site{Metro: v.Metro, Position: v.Position}
+	}
+	book, listed := metro.Joined(sites), slices.Clone(fleet)
+	for i := range listed {
+		listed[i].Metro = book.Of(listed[i].Metro)
+	}
+	return listed
 }
 
 // WriteVerifiers returns the table that ReadVerifiers reads.

@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/geo/metro"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -127,7 +128,20 @@ func (v *view) after(p api.Proposal) *view {
 		}
 	}
 	left.serving = slices.DeleteFunc(left.serving, func(l api.ListingRecord) bool { return slices.Contains(p.Stop, l.Verifier) })
-	return &left
+	if len(p.Run) == 0 {
+		return &left
+	}
+	return left.withMetros(enrol.MetrosAt(v.snapshot.Version(), v.snapshot, p.Run...))
+}
+
+// withMetros returns the cluster once its verifiers in service are listed by the book.
+func (v *view) withMetros(book metro.Book) *view {
+	renamed := *v
+	renamed.serving = slices.Clone(v.serving)
+	for i := range renamed.serving {
+		renamed.serving[i].Metro = book.Of(renamed.serving[i].Metro)
+	}
+	return &renamed
 }
 
 // relisted returns the listing that a verifier would have. It keeps its id only if it keeps its place.
@@ -137,7 +151,7 @@ func (v *view) relisted(spec api.NodeSpec) (l api.ListingRecord) {
 	}); i >= 0 {
 		l = v.listed[i]
 	}
-	l.Verifier, l.Metro, l.Position, l.ErrorKm = spec.Name, enrol.ListedMetros(v.snapshot).Of(spec.Metro), spec.Position, spec.ErrorKm
+	l.Verifier, l.Metro, l.Position, l.ErrorKm = spec.Name, spec.Metro, spec.Position, spec.ErrorKm
 	return l
 }
 

@@ -52,11 +52,42 @@ func (s *service) raiseVersion(r *web.Request) error {
 	if err := awaitSupport(r.Context(), s.takeCensus); err != nil {
 		return err
 	}
-	if _, err := r.Begin(func(*catalog.Tx) error { return nil }); err != nil { // The key may have been revoked meanwhile.
+	_, err := r.Begin(func(tx *catalog.Tx) error { // This also refuses a key that has been revoked meanwhile.
+		v, err := s.lookAtVerifiers(tx.Snapshot())
+		if err != nil {
+			return err
+		}
+		return v.refuseJoiningMetros()
+	})
+	if err != nil {
 		return err
 	}
-	_, err := s.Replicas.RaiseVersion(r.Context(), version.Newest)
+	_, err = s.Replicas.RaiseVersion(r.Context(), version.Newest)
 	return err
+}
+
+// refuseJoiningMetros refuses a finish that would leave a region with too few metros, since there is no way back from it.
+// It counts every listed verifier, because those that are down or drained can return.
+func (v *view) refuseJoiningMetros() error {
+	before := *v
+	before.serving = v.listed
+	after := before.withMetros(enrol.MetrosAt(version.Newest, v.snapshot))
+	lost := newly(before.unsurrounded(), after.unsurrounded())
+	for _, held := range v.heldTenants() {
+		lost = held.add(lost, newly(held.view(&before, nil).unsurrounded(), held.view(after, nil).unsurrounded()))
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	var joins []string
+	for i, l := range before.serving {
+		if joined := after.serving[i].Metro; joined != l.Metro {
+			joins = append(joins, fmt.Sprintf("%q as %q", l.Metro, joined))
+		}
+	}
+	slices.Sort(joins)
+	return api.Refuse(api.CodeConflict, "the upgrade cannot be finished yet: it would count %s, which leaves too few metros for %s: first add a verifier in another metro",
+		some(slices.Compact(joins)), some(lost))
 }
 
 // A census is what the nodes have said of themselves.

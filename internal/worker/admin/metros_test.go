@@ -1,0 +1,54 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/geo"
+)
+
+// verifierAt describes the verifier that is so many quarter turns around the origin.
+func verifierAt(quarter int, km float64) api.NodeSpec {
+	return api.NodeSpec{
+		Name: fmt.Sprint("v", quarter), Role: "verifier", Address: fmt.Sprintf("192.0.2.%d:7402", quarter+1), Metro: fmt.Sprint("town", quarter),
+		Position: api.Point(geo.Destination(geo.Point{}, 90*float64(quarter), km)),
+	}
+}
+
+// viewAround has a region at the origin, and a verifier in service at each distance from it.
+func viewAround(t *testing.T, active version.Cluster, kms ...float64) *view {
+	t.Helper()
+	c, v := catalog.New(catalogtest.NewAt(active)), &view{regions: []centred{{name: "R"}}}
+	require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
+		for quarter, km := range kms {
+			spec := verifierAt(quarter, km)
+			enrol.Nodes.Put(tx, spec.Name, enrol.Node{Spec: spec})
+			v.listed = append(v.listed, api.ListingRecord{Listing: api.Listing{Verifier: spec.Name, Metro: spec.Metro, Position: spec.Position}})
+		}
+		return nil
+	}))
+	v.snapshot, v.serving = c.Snapshot(), v.listed
+	require.Empty(t, v.unsurrounded())
+	return v
+}
+
+func TestAFinishThatWouldLeaveTooFewMetrosIsRefused(t *testing.T) {
+	assert.NoError(t, viewAround(t, version.V2, 10, 10, 200, 200).refuseJoiningMetros())
+	assert.ErrorContains(t, viewAround(t, version.V2, 10, 10, 10, 200).refuseJoiningMetros(),
+		`it would count "town1" as "town0", "town2" as "town0", which leaves too few metros for R`)
+}
+
+func TestAProposalIsWeighedByTheMetrosThatItWouldList(t *testing.T) {
+	v := viewAround(t, version.V3, 10, 200, 200, 200)
+	moved := []api.NodeSpec{verifierAt(1, 10), verifierAt(2, 10)}
+	assert.Empty(t, v.after(api.Proposal{Run: moved[:1]}).unsurrounded())
+	assert.Equal(t, []string{"R"}, v.after(api.Proposal{Run: moved}).unsurrounded())
+}
