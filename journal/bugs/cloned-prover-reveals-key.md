@@ -10,6 +10,7 @@
 
 **Cost.** By the figures in that entry, an answer takes 21 µs in place of 4, which is 1.7 km on every disc. The lab's links still add 4 µs.
 
-**What is left.** The browser's `signing: "script"`, which is off by default and exists to trade the key's safety for speed, still draws nonces ahead.
+**The browser.** Its `signing: "script"` drew nonces ahead too. That was all that the option gained, and it needed a key that scripts could read. So the option is deleted, with its curve library.
+A page that used it gets the default key. By [the measurements](../real-provers.md), it confirms about 5 fewer bettors in 100 in Chromium, and 11 in Firefox.
 
-**Test.** `TestAnAnswersSignatureDependsOnlyOnTheKeyAndTheMessage`.
+**Tests.** `TestAnAnswersSignatureDependsOnlyOnTheKeyAndTheMessage`, and "every answer is signed by WebCrypto" in the TypeScript package's `prover.test.ts`.

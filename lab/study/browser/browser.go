@@ -66,7 +66,7 @@ type browser struct {
 }
 
 // launch starts a browser on those cores, with a home folder in which it trusts the authority.
-func launch(ctx context.Context, k kind, cores []int, home, caFile, sdk, signing string) (*browser, error) {
+func launch(ctx context.Context, k kind, cores []int, home, caFile, sdk string) (*browser, error) {
 	if _, err := os.Stat(filepath.Join(sdk, "worker.js")); err != nil {
 		return nil, fmt.Errorf("build the browser prover with `make sdk`: %w", err)
 	}
@@ -92,7 +92,7 @@ func launch(ctx context.Context, k kind, cores []int, home, caFile, sdk, signing
 	go func() { _ = b.server.Serve(listener) }() // ends with close
 
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
-	b.process = exec.Command("taskset", append(append([]string{"-c", list}, k.command...), "http://"+listener.Addr().String()+"/?signing="+signing)...)
+	b.process = exec.Command("taskset", append(append([]string{"-c", list}, k.command...), "http://"+listener.Addr().String()+"/")...)
 	b.process.Dir, b.process.Env = home, append(os.Environ(), "HOME="+home)
 	b.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)

@@ -40,7 +40,7 @@ type options struct {
 }
 
 // variant matches a name in --browsers.
-var variant = regexp.MustCompile(`^(chromium|firefox)(\+script)?(\+prepared|\+kept|\+resumed)?$`)
+var variant = regexp.MustCompile(`^(chromium|firefox)(\+prepared|\+kept|\+resumed)?$`)
 
 // Command returns `regionlab browser`.
 func Command() *cobra.Command {
@@ -56,7 +56,7 @@ to themselves and the link one. It needs certutil, of libnss3-tools, and the bro
 
 A browser that is +prepared connects ahead. One that is +kept or +resumed is checked twice, and only the second check counts.
 With +kept the page stays open, and with +resumed it starts a new prover. The last column is what verifiers counted of those.`,
-		Example: "  regionlab browser planned --bettors 1000 --browsers chromium,chromium+prepared,firefox+script",
+		Example: "  regionlab browser planned --bettors 1000 --browsers chromium,chromium+prepared,firefox",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			s, err := scenario.Load(args[0])
@@ -66,7 +66,7 @@ With +kept the page stays open, and with +resumed it starts a new prover. The la
 			case len(s.Load[0].Regions) == 0 || o.bettors < 1 || !(o.slow >= 1):
 				return errors.New("the scenario's first stream must name its regions, and --bettors and --slow must be at least 1")
 			case slices.ContainsFunc(o.browsers, func(name string) bool { return !variant.MatchString(name) }):
-				return errors.New("--browsers takes chromium and firefox, each perhaps followed by +script, and then by +prepared, +kept or +resumed")
+				return errors.New("--browsers takes chromium and firefox, each perhaps followed by +prepared, +kept or +resumed")
 			case slices.ContainsFunc(o.browsers, func(name string) bool { return strings.HasPrefix(name, "firefox") && strings.HasSuffix(name, resumes) }):
 				return errors.New("verifiers do not let Firefox resume its handshakes")
 			}
@@ -74,7 +74,7 @@ With +kept the page stays open, and with +resumed it starts a new prover. The la
 		},
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&o.browsers, "browsers", []string{"chromium"}, "chromium or firefox, with +script to sign in script and +prepared, +kept or +resumed for its connections")
+	flags.StringSliceVar(&o.browsers, "browsers", []string{"chromium"}, "chromium or firefox, with +prepared, +kept or +resumed for its connections")
 	flags.DurationVar(&o.ahead, "ahead", 100*time.Millisecond, "how long before its ask a prepared browser connects")
 	flags.IntVar(&o.bettors, "bettors", 500, "how many to draw")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, which hides what a browser adds")
@@ -124,11 +124,8 @@ func (o options) run(ctx context.Context, s *scenario.Scenario, out io.Writer) (
 	browsers := map[string]*browser{}
 	for _, name := range o.browsers {
 		for _, sdk := range o.sdks {
-			parts, signing := variant.FindStringSubmatch(name), "webcrypto"
-			if parts[2] != "" {
-				signing = "script"
-			}
-			b, err := launch(ctx, kinds[parts[1]], cores, filepath.Join(dir, fmt.Sprint(len(st.provers))), lab.CAFile, sdk, signing)
+			parts := variant.FindStringSubmatch(name)
+			b, err := launch(ctx, kinds[parts[1]], cores, filepath.Join(dir, fmt.Sprint(len(st.provers))), lab.CAFile, sdk)
 			if err != nil {
 				return err
 			}
@@ -137,7 +134,7 @@ func (o options) run(ctx context.Context, s *scenario.Scenario, out io.Writer) (
 			if len(o.sdks) > 1 {
 				label += " " + sdk
 			}
-			browsers[label], st.provers = b, append(st.provers, inBrowser(label, b, o.fresh, parts[3]))
+			browsers[label], st.provers = b, append(st.provers, inBrowser(label, b, o.fresh, parts[2]))
 		}
 	}
 	time.Sleep(3 * time.Second) // for the browsers to finish starting

@@ -47,10 +47,12 @@ const serveProver = () =>
 const site = await listen(serveProver());
 export const cdn = await listen(serveProver());
 
-interface Opening extends browserModule.ProverOptions {
+interface Opening {
   /** The URL of the prover's module. */
   from?: string;
   policy?: string;
+  /** What a page without type checks passes to the constructor. */
+  options?: object;
 }
 
 /** A page with a prover. */
@@ -60,10 +62,11 @@ export class Tab {
     readonly prover: JSHandle<browserModule.Prover>,
   ) {}
 
-  static async open(profile: BrowserContext, { from = "/index.js", policy, ...options }: Opening = {}): Promise<Tab> {
+  static async open(profile: BrowserContext, { from = "/index.js", policy, options = {} }: Opening = {}): Promise<Tab> {
     const page = await profile.newPage();
     await page.goto(`http://${site}/${policy ? `?${encodeURIComponent(policy)}` : ""}`);
-    const start = async ([url, given]: readonly [string, object]) => new ((await import(url)) as typeof browserModule).Prover(given);
+    const start = async ([url, given]: readonly [string, object]) =>
+      Reflect.construct(((await import(url)) as typeof browserModule).Prover, [given]) as browserModule.Prover;
     return new Tab(page, await page.evaluateHandle(start, [from, options] as const));
   }
 

@@ -84,7 +84,7 @@ function targetsOf(named: Record<string, Partial<Target>>) {
 }
 
 function run(named: Record<string, Partial<Target>>, sockets = new Sockets(), left?: AbortSignal, expect_address?: string[]): Promise<string[]> {
-  const key = { publicKey: new Uint8Array(32), isNew: false, signer: () => ({ sign: () => new Uint8Array(64) }) };
+  const key = { publicKey: new Uint8Array(32), isNew: false, sign: () => Promise.resolve(new ArrayBuffer(64)) };
   return measure({ challenge, subject_key: "", verifiers: targetsOf(named), expect_address }, key, sockets, left);
 }
 

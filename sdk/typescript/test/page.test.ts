@@ -10,7 +10,6 @@ import { inRepository } from "./lab.js";
 
 const browser = await launch();
 after(() => browser.close());
-const signings = ["webcrypto", "script"] as const;
 
 test("it starts in a worker from a CDN, through esbuild, and where only the page's own workers are allowed", async () => {
   const profile = await browser.newContext();
@@ -19,12 +18,10 @@ test("it starts in a worker from a CDN, through esbuild, and where only the page
   await profile.route("**/app/*", (route) =>
     route.request().url().endsWith("/bundle.js") ? route.fulfill({ contentType: "text/javascript", body: outputFiles[0]?.text }) : route.abort(),
   );
-  for (const signing of signings) {
-    for (const way of [{ from: `http://${cdn}/index.js` }, { from: "/app/bundle.js" }, { policy: "worker-src 'self'" }]) {
-      const tab = await Tab.open(profile, { ...way, signing });
-      assert.match(await tab.subjectKey(), /^ed25519:/, JSON.stringify(way));
-      assert.notDeepEqual(tab.page.workers(), []);
-    }
+  for (const way of [{ from: `http://${cdn}/index.js` }, { from: "/app/bundle.js" }, { policy: "worker-src 'self'" }]) {
+    const tab = await Tab.open(profile, way);
+    assert.match(await tab.subjectKey(), /^ed25519:/, JSON.stringify(way));
+    assert.notDeepEqual(tab.page.workers(), []);
   }
 });
 
@@ -34,15 +31,12 @@ test("a worker that is forbidden or closed fails calls, and does not hang them",
   await closed.prover.evaluate((prover) => prover.close());
   assert.equal(await closed.keyState(), "closed");
   assert.equal(await (await Tab.open(profile, { policy: "worker-src 'none'" })).keyState(), "worker");
-  await assert.rejects(Tab.open(profile, { signing: "Script" as "script" }), /signing is/);
 });
 
 test("only the prover that made a key says that it is new", async () => {
   const profile = await browser.newContext();
-  for (const signing of signings) {
-    const tabs = await Promise.all([1, 2, 3].map(() => Tab.open(profile, { signing })));
-    assert.deepEqual((await Promise.all(tabs.map((tab) => tab.keyState()))).sort(), ["kept", "kept", "new"]);
-  }
+  const tabs = await Promise.all([1, 2, 3].map(() => Tab.open(profile)));
+  assert.deepEqual((await Promise.all(tabs.map((tab) => tab.keyState()))).sort(), ["kept", "kept", "new"]);
 });
 
 for (const [name, fault] of Object.entries({

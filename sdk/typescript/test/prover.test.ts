@@ -177,13 +177,24 @@ test("a challenge that cannot be answered is refused with the cause", async () =
   }
 });
 
-test("the key that signs in script is confirmed, and is not the default key", async () => {
-  for (const userAgent of [undefined, firefox]) {
-    const profile = await browser.newContext({ userAgent });
-    const [usual, script] = [await Tab.open(profile), await Tab.open(profile, { signing: "script" })];
-    const verdict = await script.check(client);
-    assert.equal(verdict.outcome, "CONFIRMED", verdict.reason);
-    assert.notEqual(await script.subjectKey(), await usual.subjectKey());
-    assert.equal(await script.subjectKey(), await (await Tab.open(profile, { signing: "script" })).subjectKey());
-  }
+// RFC 8032 takes the nonce from the message. One that is drawn earlier would sign two messages on a machine that is cloned meanwhile.
+test("every answer is signed by WebCrypto, even on a page that asks to sign in script", async () => {
+  const profile = await browser.newContext({ userAgent: firefox });
+  await profile.addInitScript(`{
+    const [{ sign }, { send }, signed] = [SubtleCrypto.prototype, WebSocket.prototype, new Set()];
+    self.answers = [];
+    SubtleCrypto.prototype.sign = async function (...args) {
+      const signature = await sign.apply(this, args);
+      signed.add(new Uint8Array(signature).join());
+      return signature;
+    };
+    WebSocket.prototype.send = function (packet) {
+      if (packet[1] === 3) answers.push(signed.has(packet.slice(-64).join()) ? "WebCrypto" : "script");
+      send.call(this, packet);
+    };
+  }`);
+  const own = await Tab.open(profile, { options: { signing: "script" } });
+  const verdict = await own.check(client);
+  assert.equal(verdict.outcome, "CONFIRMED", verdict.reason);
+  assert.deepEqual(await own.page.evaluate("[...new Set(answers)]"), ["WebCrypto"]);
 });

@@ -1,5 +1,5 @@
 import type { Target } from "../api.js";
-import type { Signer } from "./key.js";
+import type { SubjectKey } from "./key.js";
 import type { Sockets } from "./sockets.js";
 import { type Bytes, fromBase64, helloInUrl, type Probe, type Report, status, Wire } from "./wire.js";
 
@@ -13,8 +13,7 @@ const warmProbes = 8;
 /** What the exchanges of one measurement share. */
 export interface Check {
   challenge: string;
-  publicKey: Bytes;
-  signer: Signer;
+  key: SubjectKey;
   sockets: Sockets;
   /** More probes would change nothing. */
   decided(): boolean;
@@ -50,7 +49,7 @@ export class Exchange {
     readonly target: Target & { websocket: string; index: number },
   ) {
     this.#wire = new Wire(check.challenge, target.id);
-    this.#hello = this.#wire.hello(check.publicKey, fromBase64(target.pass), target.probes);
+    this.#hello = this.#wire.hello(check.key.publicKey, fromBase64(target.pass), target.probes);
     const prepared = check.sockets.take(target.id, target.websocket);
     this.#socket = prepared ? this.#adopt(prepared) : this.#dial(target.probes === leastProbes);
   }
@@ -145,9 +144,10 @@ export class Exchange {
     if (reply?.kind === "probe" && reply.number > this.#answered) {
       this.#answered = reply.number;
       this.settled = reply.status === status.enough || (reply.status === status.short && reply.number >= warmProbes);
-      const signature = this.check.signer.sign(this.#wire.signed(packet), this.target.index, reply.number);
-      if (signature instanceof Uint8Array) this.#answer(packet, reply, signature);
-      else signature.then((signed) => this.#answer(packet, reply, new Uint8Array(signed))).catch(() => this.end());
+      this.check.key
+        .sign(this.#wire.signed(packet))
+        .then((signature) => this.#answer(packet, reply, new Uint8Array(signature)))
+        .catch(() => this.end());
     } else if (reply?.kind === "keep") {
       this.#keptSeconds = reply.seconds;
     } else if (reply && reply.kind !== "probe") {

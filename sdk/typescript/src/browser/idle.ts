@@ -15,13 +15,3 @@ export function stayAwake(): () => void {
   turn();
   return () => (until = 0);
 }
-
-/** Repeats a step until it returns false, and lets the handshakes' events in between. */
-export async function inSlices(step: () => boolean): Promise<void> {
-  const { port1, port2 } = new MessageChannel();
-  do {
-    port2.postMessage(null);
-    await new Promise((resolve) => (port1.onmessage = resolve));
-  } while (step());
-  port1.close();
-}

@@ -3,22 +3,11 @@
 import type { Preparation } from "../api.js";
 import type { Assignment } from "./assignment.js";
 import { ProverError } from "./errors.js";
-import { loadKey } from "./key.js";
 import { type Answer, type Call, type Result, type Serve, start } from "./serve.js";
 import workerText from "./worker-text.js";
 
 export { ProverError };
 export type { Assignment, Preparation };
-
-export interface ProverOptions {
-  /**
-   * By default WebCrypto signs, with a key that no script can read. `script` signs sooner, which confirms about 5 more
-   * bettors in 100 in Chromium and 11 in Firefox. It is off because it needs another key, which any script of the page's
-   * origin can read and copy, and a copy inside the region passes for its owner. Turn it on if the page runs no
-   * third party's script and you accept that. journal/real-provers.md has the measurements.
-   */
-  signing?: "webcrypto" | "script";
-}
 
 export interface CallOptions {
   /** Ends the call, which then rejects with the signal's reason. */
@@ -30,15 +19,6 @@ export interface CallOptions {
 /** A timer set for longer fires at once. */
 const longestMs = 2 ** 31 - 1;
 
-const signings = {
-  webcrypto: { file: "worker.js", text: () => Promise.resolve(workerText), loadKey: () => Promise.resolve(loadKey) },
-  script: {
-    file: "script-worker.js",
-    text: async () => (await import("./script-worker-text.js")).default,
-    loadKey: async () => (await import("./script-key.js")).loadKey,
-  },
-};
-
 /** Lets verifiers time a key that this browser keeps. Make one when the page loads. Its calls reject with a ProverError, unless their options end them. */
 export class Prover {
   readonly #serve: Promise<Serve>;
@@ -46,11 +26,10 @@ export class Prover {
   readonly #stopped: Promise<never>;
   #stop: (why: ProverError) => void = () => undefined;
 
-  constructor({ signing = "webcrypto" }: ProverOptions = {}) {
+  constructor() {
     if (!isSecureContext) throw new ProverError("insecure_page", "the prover needs a page that is served over HTTPS, or from localhost");
-    if (!Object.hasOwn(signings, signing)) throw new ProverError("bad_option", 'signing is "webcrypto" or "script"');
     this.#stopped = new Promise((_, reject) => (this.#stop = reject));
-    this.#serve = this.#start(signings[signing]).catch((error: unknown) => {
+    this.#serve = this.#start().catch((error: unknown) => {
       throw new ProverError("worker", `the prover's code could not be loaded: ${String(error)}`);
     });
     this.key().catch(() => undefined); // The first call need not wait for the key, and tries again if this fails.
@@ -104,10 +83,10 @@ export class Prover {
     this.#stop(new ProverError("closed", "the prover is closed"));
   }
 
-  async #start(signing: (typeof signings)["script"]): Promise<Serve> {
+  async #start(): Promise<Serve> {
     // Firefox passes a worker's WebSocket messages through the page's thread, so a worker would only add 20 km.
     if (navigator.userAgent.includes("Firefox/")) {
-      const serve = start(await signing.loadKey());
+      const serve = start();
       const closed = new AbortController();
       this.#stopped.catch(() => {
         closed.abort();
@@ -117,9 +96,9 @@ export class Prover {
     }
     // A worker's file must have the page's origin, which a CDN's lacks, and bundlers may leave it behind. So it starts
     // from its text, unless the page's policy forbids that.
-    const blob = URL.createObjectURL(new Blob([await signing.text()], { type: "text/javascript" }));
+    const blob = URL.createObjectURL(new Blob([workerText], { type: "text/javascript" }));
     const worker = await startWorker(blob)
-      .catch(() => startWorker(new URL(signing.file, import.meta.url)))
+      .catch(() => startWorker(new URL("worker.js", import.meta.url)))
       .finally(() => URL.revokeObjectURL(blob));
     worker.onerror = ({ message }) => this.#stop(new ProverError("worker", `the prover's worker failed: ${message}`));
     this.#stopped.catch(() => worker.terminate());

@@ -1,26 +1,16 @@
-import type { Assignment } from "./assignment.js";
 import { ProverError } from "./errors.js";
 import { keepFirst } from "./store.js";
 import type { Bytes } from "./wire.js";
-
-/** Signs the answers of one measurement. */
-export interface Signer {
-  /** Signs the answer to that probe of the verifier with that index. The result is valid until the next call. */
-  sign(message: Bytes, index: number, probe: number): Bytes | Promise<ArrayBuffer>;
-  /** Does a little of the signing ahead, and says whether there is more. */
-  drawAhead?(): boolean;
-  discard?(): void;
-}
 
 /** This browser's Ed25519 key for this origin. */
 export interface SubjectKey {
   publicKey: Bytes;
   /** It was made just now, and not found in storage. */
   isNew: boolean;
-  signer(assignment: Assignment): Signer;
+  sign(message: Bytes): Promise<ArrayBuffer>;
 }
 
-/** Loads the default key, with which scripts can sign but which they cannot read. The first call makes it. */
+/** Loads the key, with which scripts can sign but which they cannot read. The first call makes it. */
 export async function loadKey(): Promise<SubjectKey> {
   const fresh = await crypto.subtle.generateKey("Ed25519", false, ["sign"]).catch(unsupported);
   const { publicKey, privateKey } = (await keepFirst("subject", fresh)) as Partial<CryptoKeyPair>;
@@ -28,10 +18,10 @@ export async function loadKey(): Promise<SubjectKey> {
   return {
     publicKey: new Uint8Array(await crypto.subtle.exportKey("raw", publicKey)),
     isNew: privateKey === fresh.privateKey,
-    signer: () => ({ sign: (message) => crypto.subtle.sign("Ed25519", privateKey, message) }),
+    sign: (message) => crypto.subtle.sign("Ed25519", privateKey, message),
   };
 }
 
-export function unsupported(error: unknown): never {
+function unsupported(error: unknown): never {
   throw new ProverError("unsupported", `this browser's WebCrypto has no Ed25519: ${String(error)}`);
 }

@@ -1,6 +1,6 @@
 import { type Assignment, expects } from "./assignment.js";
 import { type Check, Exchange } from "./exchange.js";
-import { inSlices, stayAwake } from "./idle.js";
+import { stayAwake } from "./idle.js";
 import type { SubjectKey } from "./key.js";
 import { farthestFirst, type Sockets } from "./sockets.js";
 import { toBase64 } from "./wire.js";
@@ -27,13 +27,11 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
   const targets = assignment.verifiers.flatMap(({ websocket, ...target }, index) => (websocket ? [{ ...target, websocket, index }] : []));
   const spares = targets.sort(farthestFirst).filter(({ spare }) => spare);
   const [exchanges, deciding]: [Exchange[], Exchange[]] = [[], []];
-  const signer = key.signer(assignment);
   let wake: () => void = () => undefined;
   let sleep: (() => void) | undefined;
   const check: Check = {
     challenge: assignment.challenge,
-    publicKey: key.publicKey,
-    signer,
+    key,
     sockets,
     // Near verifiers go on until all are done, since their probes keep the browser's threads warm for one another.
     decided: () => deciding.length > 0 && deciding.every(({ settled, state }) => settled || state === "ended"),
@@ -48,7 +46,6 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
     sockets.closeUnless((address) => expects(assignment, address));
     call(targets.filter(({ spare }) => !spare));
     deciding.push(...exchanges.filter(({ target }) => target.needed_us));
-    if (signer.drawAhead) await inSlices(signer.drawAhead.bind(signer));
     while (!left?.aborted) {
       const now = performance.now();
       for (const exchange of exchanges) if (deadlines(exchange, exchanges).redialAt <= now) exchange.redial();
@@ -75,7 +72,6 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
     return exchanges.flatMap(({ report }) => (report ? [toBase64(report.report)] : []));
   } finally {
     sleep?.();
-    signer.discard?.();
     for (const exchange of exchanges) exchange.end();
     // If the device has changed networks, older connections have another address, and would spoil the next verdict too.
     if (new Set(exchanges.flatMap(({ report }) => (report?.measured ? [report.address] : []))).size > 1) sockets.closeAll();

@@ -1,7 +1,7 @@
 import type { Preparation } from "../api.js";
 import { type Assignment, checkAssignment } from "./assignment.js";
 import type { ProverError } from "./errors.js";
-import type { SubjectKey } from "./key.js";
+import { loadKey, type SubjectKey } from "./key.js";
 import { measure } from "./measure.js";
 import { Sockets } from "./sockets.js";
 import { toBase64Url } from "./wire.js";
@@ -22,7 +22,7 @@ export type Result = Answer | Pick<ProverError, "code" | "message">;
 export type Serve = (call: Call, left?: AbortSignal) => Promise<Result>;
 
 /** Returns what serves a Prover's calls on this thread. */
-export function start(loadKey: () => Promise<SubjectKey>): Serve {
+export function start(): Serve {
   const sockets = new Sockets();
   let key: SubjectKey | undefined;
   /** Calls take turns, since each would lengthen a measurement's round trips. */
@@ -47,15 +47,15 @@ export function start(loadKey: () => Promise<SubjectKey>): Serve {
   };
 }
 
-/** Loading a key gives its own codes, so any other error comes of what the page passed in. The script signer has its own copy of the class. */
+/** Loading a key gives its own codes, so any other error comes of what the page passed in. */
 function describe(error: unknown): Result {
   const { name, code, message } = Object(error) as ProverError; // A signal's reason can be null.
   return name === "ProverError" ? { code, message } : { code: "bad_challenge", message: `the challenge or preparation is malformed: ${message}` };
 }
 
 /** Serves the calls that a page sends to this worker, after saying that it has started. */
-export function serveAsWorker(loadKey: () => Promise<SubjectKey>): void {
-  const serve = start(loadKey);
+export function serveAsWorker(): void {
+  const serve = start();
   self.onmessage = async ({ data, ports: [replyTo] }: MessageEvent<Call>) => {
     const left = new AbortController();
     if (replyTo) replyTo.onmessage = () => left.abort();

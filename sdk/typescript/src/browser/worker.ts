@@ -1,6 +1,5 @@
 // The prover's thread. Whatever the page is busy with would otherwise count as distance.
 
-import { loadKey } from "./key.js";
 import { serveAsWorker } from "./serve.js";
 
-serveAsWorker(loadKey);
+serveAsWorker();
