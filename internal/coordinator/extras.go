@@ -67,13 +67,22 @@ func (c *Coordinator) originOf(a *admitted, dated bool) (*api.Origin, error) {
 	if previous.Tenant != a.tenant || previous.Subject != a.Subject {
 		return nil, api.Refuse(api.CodeBadPrevious, "previous is a verdict of another tenant or subject")
 	}
-	if c.Catalog.Snapshot().RecentlyErased(a.tenant, a.Subject, previous.Seq) {
+	from := decision.OriginOf(previous, a.now.Ms/1000)
+	if erased := c.Catalog.Snapshot().RecentlyErased(a.tenant, a.Subject, a.now.Ms); previous.Seq <= erased.UpTo || erased.Covers(from) {
 		return nil, nil //nolint:nilnil // its place must not return to the log
 	}
-	from := decision.OriginOf(previous, a.now.Ms/1000)
 	if from != nil && from.TimedIn != "" && !dated { // The older form has room for only one verdict's places.
 		from.TimedIn = ""
 		from.Within = previous.Within
 	}
 	return from, nil
+}
+
+// refuseErasedOrigin ends a check whose origin has been erased since its ask. The challenge's id covers the origin, so no
+// verdict could leave it out.
+func (c *Coordinator) refuseErasedOrigin(terms *challenge.Terms) error {
+	if terms.Origin == nil || !c.Catalog.Snapshot().RecentlyErased(terms.Tenant, terms.Subject, terms.IssuedMs).Covers(terms.Origin) {
+		return nil
+	}
+	return api.Refuse(api.CodeExpired, "the challenge has no verdict, and ended when its previous verdict was erased: ask for a new one")
 }

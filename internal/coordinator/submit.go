@@ -192,6 +192,9 @@ func (c *Coordinator) beginAtOnce(s *submitting) bool {
 }
 
 func (c *Coordinator) newPending(ctx context.Context, s *submitting) (*pending, error) {
+	if err := c.refuseErasedOrigin(&s.terms.Terms); err != nil {
+		return nil, err
+	}
 	g, err := c.caseOf(ctx, s.terms, s.Reports)
 	return &pending{gathered: g, catalogRev: s.catalogRev, done: make(chan struct{})}, err
 }

@@ -8,8 +8,22 @@
 
 **Fix.** An erasure also leaves an entry in every coordinator's catalog for a day, which is longer than any origin counts. An ask whose previous verdict it covers has no origin.
 
-**Cost.** A hash and a look-up in each ask that has a previous verdict.
+That left four ways back, which a developer (a model) closed later:
 
-**What is left.** A challenge that was asked for before the erasure still has its origin, so stop checking a subject 30 s before, as the manual says. A restore that loses the erasure applies it again without that entry, and a tenant's erasures beyond 100,000 in a day get none. The manual tells tenants to empty their store too.
+| Way | Fix |
+|---|---|
+| A check that was open during the erasure | Its submission gets `challenge_expired`. The ledger refuses a save of the subject that was judged without the erasure, so a coordinator that is behind changes nothing. |
+| A verdict that was saved while the erasure counted, above its last number | It is erased too, before the answer. That shows as a second erasure. |
+| A restore that lost the erasure, or the verdict | The ledger writes the entry whenever it applies a lost erasure, and an erasure that finds no verdict leaves one too. |
+| Over 100,000 erasures in a day | The limit is gone. Replicas already keep more of each erasure in memory. |
 
-**Test.** `TestAnErasedVerdictIsNoOriginOfTravel`.
+The first two need cluster version 3.
+
+**Wrong guess.** That the open check could be saved without its origin. The challenge's id covers the origin, and the reports sign the id.
+
+**Cost.** A hash and a look-up in each ask that has a previous verdict, and in each submission that has an origin. A replica hashes a subject only for a save that an erasure has overtaken. Each erasure reads the log's tail once more.
+
+**What is left.** Until a late list brings a lost erasure, the ledger knows nothing of it. A check in that time keeps its origin.
+
+**Tests.** `TestAnErasedVerdictIsNoOriginOfTravel`, `TestACheckThatIsOpenDuringAnErasureSavesNoErasedPlace`, `TestASaveThatWasJudgedBeforeItsSubjectsErasureIsRefused`,
+`TestAVerdictThatOvertakesTheErasureOfItsOriginIsErasedToo`, `TestAnErasedVerdictIsNoOriginOfTravelAfterARestore` and `TestCoordinatorsKnowOfEveryErasureOfABusyDay`.

@@ -1,45 +1,52 @@
 package catalog
 
 import (
-	"fmt"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/wire"
 )
 
 // An ask may bring the token of an erased verdict as its previous one, whose place would then be saved again. Coordinators
 // hold no erasures and read nothing at an ask, so each erasure also leaves a small entry for a while.
+// They have no quota, since every replica keeps more of each erasure in memory, and for ever.
 
-// originLife is longer than any verdict can be the origin of travel: by then a subject could be anywhere.
-const originLife = 24 * time.Hour
-
-// mostRecentErasures bounds what one tenant's erasures take of every coordinator's memory.
-const mostRecentErasures = 100_000
-
-type recentErasure struct {
-	UpTo  uint64    `json:"up_to"`
-	Until time.Time `json:"until"`
-}
-
-var recentErasures = NewKind[recentErasure]("recenterasure").Unlisted()
+var recentErasures = NewKind[entry.RecentErasure](entry.RecentErasureKind).Unlisted()
 
 // ErasureExpiry deletes those entries.
-var ErasureExpiry = Expiry[recentErasure]{Kind: recentErasures, At: func(e *recentErasure) time.Time { return e.Until }}
+var ErasureExpiry = Expiry[entry.RecentErasure]{Kind: recentErasures, At: func(e *entry.RecentErasure) time.Time { return e.Until }}
 
-func recentErasureID(tenant string, subject [32]byte) string {
-	return fmt.Sprintf("%s/%x", tenant, subject)
-}
-
-// NoteErasure makes RecentlyErased true of the verdicts that an erasure covers.
+// NoteErasure makes RecentlyErased know of an erasure.
 func NoteErasure(tx *Tx, r *entry.Removal) {
-	id := recentErasureID(r.Tenant, r.Subject)
-	if earlier, noted := recentErasures.Read(tx, id); noted || recentErasures.Count(tx.snapshot, r.Tenant+"/") < mostRecentErasures {
-		recentErasures.Put(tx, id, recentErasure{UpTo: max(earlier.UpTo, r.UpTo), Until: tx.Now().Add(originLife)})
-	}
+	id, recent := r.Recent()
+	recentErasures.Put(tx, id, recent)
 }
 
-// RecentlyErased reports whether a subject's verdict has been erased while it could be the origin of travel.
-func (s *Snapshot) RecentlyErased(tenant, subject string, seq uint64) bool {
-	erasure, found := recentErasures.Get(s, recentErasureID(tenant, entry.SubjectHash(tenant, subject)))
-	return found && seq <= erasure.UpTo
+// Erased is what has been erased of a subject while it could be the origin of travel.
+type Erased struct {
+	// UpTo and AskedByMs are the highest in the subject's entries.
+	UpTo      uint64
+	AskedByMs int64
+}
+
+// RecentlyErased returns that for one subject, at the ledger's time.
+func (s *Snapshot) RecentlyErased(tenant, subject string, nowMs int64) (erased Erased) {
+	for _, recent := range recentErasures.All(s, entry.RecentErasuresOf(tenant, entry.SubjectHash(tenant, subject))) {
+		erased.UpTo = max(erased.UpTo, recent.UpTo)
+		// An erasure that was dated by clocks which were ahead must not take in all checks until that date.
+		if recent.AskedByMs <= nowMs+api.ChallengeLife.Milliseconds() {
+			erased.AskedByMs = max(erased.AskedByMs, recent.AskedByMs)
+		}
+	}
+	return erased
+}
+
+// Covers reports whether an origin, which may be nil, has the place of a check from before an erasure.
+func (e Erased) Covers(origin *api.Origin) bool {
+	covered := func(challenge string) bool {
+		id, err := wire.ParseChallengeID(challenge)
+		return err == nil && id.IssuedMs() <= e.AskedByMs
+	}
+	return origin != nil && e.AskedByMs != 0 && (covered(origin.Challenge) || covered(origin.TimedIn))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 )
 
 // RemovalKind is the kind of catalog entry that the ledger itself acts on. None is ever changed or deleted.
@@ -17,6 +18,9 @@ const RemovalKind = "removal"
 
 // removalVersion is the first byte of the entry, as of any in the catalog. JSON follows it.
 const removalVersion = 1
+
+// VoidingErasures guards Removal.VoidsSaves.
+var VoidingErasures = version.Since(version.V3, "erasures that end the open checks which hold an erased place")
 
 // A Removal is an erasure, which redacts a subject's verdicts, or an expiry, which ends the retention of
 // a tenant's oldest. It applies to those numbered above After and up to UpTo.
@@ -40,6 +44,8 @@ type Removal struct {
 	WholeChain [32]byte `json:"whole_chain,omitzero"`
 	// MadeIn is the history that its numbers are of, from cluster version 2 on. It covers no verdict of a later one.
 	MadeIn History `json:"made_in,omitzero"`
+	// VoidsSaves has the ledger refuse each verdict of an erasure's subject that was judged without it, and is not yet saved.
+	VoidsSaves bool `json:"voids_saves,omitzero"`
 	// AtMs is the ledger's time, and By the id of the API key that asked for an erasure.
 	AtMs int64  `json:"at_ms"`
 	By   string `json:"by,omitzero"`

@@ -25,7 +25,7 @@ var (
 	ErrExpired  = errors.New("the challenge has expired")
 	ErrConflict = errors.New("the catalog has changed")
 	ErrInvalid  = errors.New("the ledger refuses the request")
-	ErrStale    = errors.New("a verifier or a key was revoked after this verdict was judged")
+	ErrStale    = errors.New("a verifier or a key was revoked, or the subject erased, after this verdict was judged")
 )
 
 // LastRevocationKey is the entry of the catalog that is written with each revocation of a verifier or of a shared key.

@@ -63,7 +63,7 @@ type Info struct {
 	FirstIssuedMs, LastIssuedMs uint64
 }
 
-func issued(id wire.ChallengeID) uint64 { return binary.BigEndian.Uint64(id[:]) >> 16 }
+func issued(id wire.ChallengeID) uint64 { return uint64(id.IssuedMs()) }
 
 // Name is that of the pack's file, and of its object in an archive.
 func (info *Info) Name() string { return hex.EncodeToString(info.Sum[:]) + ".pack" }

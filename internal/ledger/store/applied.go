@@ -1,8 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
-
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/disklog"
@@ -106,7 +104,5 @@ func (a *Applied) enter(history entry.History, unconfirmed bool) {
 func (a *Applied) Expired(p *entry.Proposal) bool { return a.expired(p.ID, p.ExpiresMs) }
 
 func (a *Applied) expired(id wire.ChallengeID, expiresMs int64) bool {
-	return expiresMs < a.TimeMs || a.Epoch == 0 && issuedMs(id) < a.fenceMs
+	return expiresMs < a.TimeMs || a.Epoch == 0 && id.IssuedMs() < a.fenceMs
 }
-
-func issuedMs(id wire.ChallengeID) int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }

@@ -21,7 +21,7 @@ const (
 	keepSlots = 35_000 >> slotBits
 )
 
-func slotOf(id wire.ChallengeID) uint64 { return uint64(issuedMs(id)) >> slotBits }
+func slotOf(id wire.ChallengeID) uint64 { return uint64(id.IssuedMs()) >> slotBits }
 
 func idsKey(b []byte, slot, index uint64, tenant string) []byte {
 	return append(appendNumber(appendNumber(append(b, tableIDs), slot), index), tenant...)

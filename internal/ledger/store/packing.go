@@ -124,8 +124,8 @@ type openRows struct {
 }
 
 func (o *openRows) add(id wire.ChallengeID, expiresMs int64) {
-	if o.content == nil || issuedMs(id) < o.issuedMs {
-		o.issuedMs = issuedMs(id)
+	if o.content == nil || id.IssuedMs() < o.issuedMs {
+		o.issuedMs = id.IssuedMs()
 	}
 	o.key = append(append(o.key[:0], openRowPrefix), id[:]...)
 	o.content, o.expiresMs = appendRow(o.content, o.key, nil), max(o.expiresMs, expiresMs)

@@ -176,7 +176,9 @@ func (s *Store) Reapply(missing entry.List, commit func(entry.Txn) error) error 
 		var err error
 		var skipped []string
 		for _, r := range page.Removals {
-			err = cmp.Or(err, add(r.KV()))
+			recent, failure := r.RecentKV(s.Applied().TimeMs)
+			err = cmp.Or(err, failure, add(r.KV()))
+			txn.Put = append(txn.Put, recent...)
 		}
 		for _, l := range page.Lasting {
 			err = cmp.Or(err, add(l.KV()))

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -42,6 +43,19 @@ func (snap *Snapshot) Removals() (all []entry.Removal, err error) {
 		all, err = append(all, found...), cmp.Or(err, failure)
 	})
 	return all, cmp.Or(unread, err)
+}
+
+// erasedSinceJudged reports whether a proposal may hold a place of its subject's that its coordinator did not know to be erased.
+func (s *Store) erasedSinceJudged(p *entry.Logged, next *Applied) bool {
+	if p.CatalogRev >= next.Rev || !entry.VoidingErasures.On(next.Version) {
+		return false
+	}
+	since := s.removals.Between(p.CatalogRev, next.Rev)
+	if len(since) == 0 {
+		return false
+	}
+	subject := entry.SubjectHash(string(p.Tenant), string(p.Subject))
+	return slices.ContainsFunc(since, func(r entry.Removal) bool { return r.VoidsSaves && r.Subject == subject })
 }
 
 // cutDue reports whether a removal after the snapshot, and up to a revision, has called for a cut by some time before timeMs.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 )
 
@@ -45,4 +46,32 @@ func TestASaveOfAnEarlierReleaseIsApplied(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Saved, 2)
 	require.Equal(t, "bob", string(page.Saved[1].Body))
+}
+
+func TestASaveThatWasJudgedBeforeItsSubjectsErasureIsRefused(t *testing.T) {
+	f := newFixture(t)
+	var n uint64
+	judged := func(subject string, rev uint64) error {
+		n++
+		p := proposal(1000, n, subject)
+		p.CatalogRev = rev
+		return f.commit(saves(1000, p)).Results[0].Err
+	}
+	erase := func(subject string, voids bool) uint64 {
+		r := entry.Removal{ID: subject, Tenant: "north", Subject: entry.SubjectHash("north", subject), VoidsSaves: voids}
+		kv, err := r.KV()
+		require.NoError(t, err)
+		txn := entry.Txn{Put: []entry.KV{kv}}
+		return f.commit(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, entry.TxnID{subject[0]})}).Rev
+	}
+	f.commit(entry.Raise{To: version.V3}.Command(0))
+	erased := erase("ann", true)
+	erase("bob", false)
+	for range 2 {
+		require.ErrorIs(t, judged("ann", erased-1), entry.ErrStale)
+		require.NoError(t, judged("ann", erased))
+		require.NoError(t, judged("bob", erased-1), "a log of an earlier release is applied as it was")
+		require.NoError(t, judged("cat", erased-1))
+		f.reopen()
+	}
 }

@@ -99,6 +99,9 @@ func NewSurveyID() (id ChallengeID) {
 // so one in 64 of those fails this, like an exchange that is lost.
 func (id ChallengeID) IsSurvey() bool { return id[0] >= year2109 }
 
+// IssuedMs returns when a check's challenge was issued, which its first six bytes say.
+func (id ChallengeID) IssuedMs() int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }
+
 // ParseChallengeID reads the form that String writes.
 func ParseChallengeID(text string) (ChallengeID, error) {
 	var id ChallengeID
