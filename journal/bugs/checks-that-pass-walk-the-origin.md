@@ -11,3 +11,5 @@
 **Cost.** A faked device can still average twice the limit.
 
 **Test.** `TestChecksThatPassCannotWalkTheOriginAway` and `TestAnHonestTravellerIsNeverDoubted`.
+
+What is left shows in `TestKnownAFakedDeviceCanAverageNearlyTwiceTheLimit`.

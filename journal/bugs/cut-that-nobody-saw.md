@@ -14,3 +14,5 @@ and coordinators void its earlier passes. Voiding every challenge across a time 
 **Cost.** A beat has 8 more bytes after a cut. If every coordinator's machine is off, or its name does not resolve, the challenges that were open are INCONCLUSIVE.
 
 **Tests.** `TestAVerifierTellsOfATimeInWhichItReachedNoCoordinatorsMachine` in `internal/protocol/beat`, and `TestAVerifiersOwnWordOfACutVoidsEarlierPasses` in `internal/coordinator/roster`.
+
+What is left shows in `TestKnownACutByAFirewallThatSendsResetsIsNotTold`.

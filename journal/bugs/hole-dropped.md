@@ -17,3 +17,5 @@ multiple of 10 or 25, as a full page's is. That is a guess, and no rule can be e
 
 **A bug of the fix,** found by a tester (a model). A table of years and populations was refused as a ring. Lists that run from one year to another are now passed over (`TestATableAmongThePropertiesIsNoRing`).
 Townships such as `1N 68W` are still refused, since they read as places.
+
+What is left shows in `internal/geo/region/known_test.go`.

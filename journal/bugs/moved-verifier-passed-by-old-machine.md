@@ -16,3 +16,5 @@ The coordinator's own test of that address would not do, since a coordinator nee
 **Cost.** One more exchange for each survey on probation. A verifier that its peers cannot call now stays on probation, and its note says why.
 
 **Test.** `TestTheOldMachineCannotPassTheSurveyForANewAddress` in `internal/coordinator/survey`.
+
+What is left shows in `TestKnownTheOldMachinePassesForANewAddressOnceItHasRestarted`.

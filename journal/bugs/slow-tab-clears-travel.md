@@ -13,3 +13,5 @@
 **Left.** The store has no compare-and-set, so two checks that end within one write to it are each compared only with the verdict before them. A second tester (a model) showed that an overtaken pass whose repeat fails is never compared either. It passes no wager itself.
 
 **Test.** Three cases in `api/session-cases.json`, and "a check that a later one has overtaken takes no bet" for the example.
+
+What is left shows in `TestKnownChecksThatEndWithinOneWriteAreNotCompared`.

@@ -1,0 +1,64 @@
+//go:build known
+
+package evidence_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/evidence"
+	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/protocol/record/recordtest"
+)
+
+// A slowStore takes a second to write.
+type slowStore struct{ token atomic.Value }
+
+func (s *slowStore) Load(context.Context) (string, error) {
+	token, _ := s.token.Load().(string)
+	return token, nil
+}
+
+func (s *slowStore) Save(_ context.Context, token string) error {
+	time.Sleep(time.Second)
+	s.token.Store(token)
+	return nil
+}
+
+func TestKnownChecksThatEndWithinOneWriteAreNotCompared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, store, want := newService(t), new(slowStore), wager
+		want.SubjectKey, want.AnySubjectKey = &s.Verifiers[0].Key, false
+		var compared, passed atomic.Int32
+		var sessions sync.WaitGroup
+		for range 2 {
+			session, err := evidence.NewSession(evidence.SessionConfig{
+				Gate: &evidence.Gate{Keys: s.keys}, Wants: []evidence.Want{want}, NearKm: 500, Previous: store,
+				Check: func(_ context.Context, ask api.Ask) (*api.Verdict, error) {
+					if ask.Previous != "" {
+						compared.Add(1)
+					}
+					return s.save(s.decided(recordtest.Denver, withDevice(recordtest.Denver))), nil
+				},
+			})
+			require.NoError(t, err)
+			sessions.Go(func() {
+				defer session.Close()
+				if found, err := session.Locate(t.Context(), homeAddress); err == nil && found.Result != evidence.Neither {
+					passed.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		sessions.Wait()
+		require.EqualValues(t, 2, passed.Load())
+		knowntest.Fails(t, "slow-tab-clears-travel", func(t require.TestingT) { require.NotZero(t, compared.Load()) })
+	})
+}

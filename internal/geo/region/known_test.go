@@ -1,0 +1,26 @@
+//go:build known
+
+package region
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/knowntest"
+)
+
+func TestKnownAnOpenRingInANotationOfItsOwnIsDropped(t *testing.T) {
+	_, err := Parse([]byte(`{"metadata":{"cut":"M4 4L6 4L6 6"},`+polygonOf(square)[1:]), Options{})
+	knowntest.Fails(t, "hole-dropped", func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestKnownAShortPageThatSaysSoInAnotherLanguageIsTakenForWhole(t *testing.T) {
+	_, err := Parse([]byte(`{"hay_mas":true,`+collectionOf(featureOf(`{}`, polygonOf(square)))[1:]), Options{})
+	knowntest.Fails(t, "hole-dropped", func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestKnownTownshipsAmongThePropertiesAreTakenForARing(t *testing.T) {
+	_, err := Parse([]byte(featureOf(`{"townships":"1N 68W, 2N 68W, 2N 69W"}`, polygonOf(square))), Options{})
+	knowntest.Fails(t, "hole-dropped", func(t require.TestingT) { require.NoError(t, err) })
+}
