@@ -114,6 +114,8 @@ func (v *verification) checkKeptCheckpoint(signed string, own *tree.Head) error 
 		return fmt.Errorf("a kept checkpoint is forged, of another log, or signed by a key that is later than the export: %w", err)
 	case own == nil:
 		return errors.New("this export has no tree to compare a kept checkpoint with: make it again, in a new file")
+	case v.extract == nil && kept.Size > own.Size: // An extract is held to its period.
+		return fmt.Errorf("the export ends after %d verdicts, and the kept checkpoint has %d: its end was cut off, or it is the earlier of the two", own.Size, kept.Size)
 	}
 	older, newer := kept.Head, *own
 	if passed := v.history.heads[kept.Size]; passed != nil {

@@ -68,6 +68,17 @@ func TestAProofLinksFilesThatDoNotMeet(t *testing.T) {
 	}
 }
 
+func TestNoProofExcusesAnExportThatEndsBeforeWhatWasKept(t *testing.T) {
+	s := newService(t)
+	s.grow(3)
+	cut := s.export(evidence.ExportOptions{})
+	s.grow(3)
+	kept := s.checkpoint().Note
+	proof, err := evidence.Link(t.Context(), s.client(), s.keptOf(cut), kept)
+	require.NoError(t, err)
+	s.requireFlaw(cut, evidence.VerifyOptions{Kept: []string{kept}, Proofs: []api.Consistency{*proof}}, "ends after 3 verdicts")
+}
+
 func TestAKeptCheckpointIsOfThisLog(t *testing.T) {
 	s := newService(t)
 	s.grow(2)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,6 +93,15 @@ func TestATableAcrossARestoreFails(t *testing.T) {
 	s.bet(slices.Repeat([]string{"alice"}, 10)...)
 	s.restoreAtFirstPage(5)
 	_, err := evidence.WriteCSV(t.Context(), s.client(), io.Discard, evidence.ExtractOptions{})
+	require.ErrorContains(t, err, "restored meanwhile")
+}
+
+func TestAReadOfAPeriodFailsIfTheLogIsRestoredMeanwhile(t *testing.T) {
+	s := newService(t)
+	s.bet(slices.Repeat([]string{"alice"}, 10)...)
+	s.restoreAtFirstPage(5)
+	_, err := evidence.ReadPeriod(t.Context(), s.client(), time.Time{}, time.Time{},
+		func(records []api.Record) (int, error) { return len(records), nil }, func(int) error { return nil })
 	require.ErrorContains(t, err, "restored meanwhile")
 }
 

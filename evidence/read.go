@@ -13,7 +13,7 @@ import (
 
 // ReadPeriod reads the records that were saved at or after from, and before to. It passes each page to prepare, and passes
 // the results to take in order. It prepares several pages at once, and holds only those in memory. It checks
-// nothing, so the records are the service's word.
+// no signature, so the records are the service's word. It fails if the log lost verdicts meanwhile.
 func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to time.Time,
 	prepare func([]api.Record) (T, error), take func(T) error,
 ) (tenant string, _ error) {
@@ -24,7 +24,10 @@ func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to tim
 	read := func(ctx context.Context, after, upTo uint64) ([]api.Record, uint64, error) {
 		return fetchPeriod(ctx, service, api.AuditQuery{After: after, From: from, To: to}, upTo, head.Seq)
 	}
-	return head.Tenant, readRange(ctx, read, head.Expired, head.Seq, prepare, func(page T, _ uint64) error { return take(page) })
+	if err := readRange(ctx, read, head.Expired, head.Seq, prepare, func(page T, _ uint64) error { return take(page) }); err != nil {
+		return head.Tenant, err
+	}
+	return head.Tenant, stillInLog(ctx, service, head)
 }
 
 // fetchPeriod is a rangeReader for a query's times, in a log that ends at last. The ledger's time can go back at a new epoch,

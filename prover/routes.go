@@ -94,6 +94,9 @@ func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *k
 	if reached {
 		return reports, errs[0]
 	}
+	if unresolved == nil && errors.Is(ctx.Err(), context.DeadlineExceeded) { // All were silent for as long as the caller would wait.
+		return nil, nil
+	}
 	if slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, errSilence) }) {
 		return nil, ctx.Err()
 	}

@@ -150,17 +150,32 @@ func TestOnceUDPHasCutExchangesShortTheNextChallengeTakesWebSockets(t *testing.T
 	newFleet(t, loopback, func(_ int, _ netip.Addr, p wire.Packet) (bool, bool) { return p.Kind == wire.KindHello, true }).expect(t, 0, 5)
 }
 
+func (f *fleet) silenceWebSockets(t *testing.T) {
+	t.Helper()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = silent.Close() })
+	for i := range f.challenge.Verifiers {
+		f.challenge.Verifiers[i].WebSocket = "wss://" + silent.Addr().String()
+	}
+}
+
+func TestSilenceIsNoErrorIfTimeRunsOutOnTheWebSockets(t *testing.T) {
+	f := newFleet(t, loopback, reaching(0))
+	f.silenceWebSockets(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	reports, err := f.prover.Measure(ctx, f.challenge, key)
+	require.NoError(t, err)
+	assert.Empty(t, reports)
+}
+
 func TestWebSocketsThatAreBlockedDoNotKeepTheProverFromUDP(t *testing.T) {
 	var healed atomic.Bool
 	f := newFleet(t, loopback, func(_ int, _ netip.Addr, p wire.Packet) (bool, bool) {
 		return healed.Load() || p.Kind == wire.KindHello, true
 	})
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer silent.Close()
-	for i := range f.challenge.Verifiers {
-		f.challenge.Verifiers[i].WebSocket = "wss://" + silent.Addr().String()
-	}
+	f.silenceWebSockets(t)
 	f.expect(t, 0)
 	healed.Store(true)
 	f.newChallenge()
