@@ -104,10 +104,11 @@ func requireContinues(t *testing.T, earlier, later *api.Statement) {
 	require.Len(t, outages, len(earlier.Outages))
 }
 
-// Clocks are set here with no step on record, as before version 2. Version 3 would rewind the progress, so there they stay right.
+// Clocks are set here with no step on record, as before version 2. Version 3 then rewinds the progress.
 func TestNothingThatIsSignedChanges(t *testing.T) {
-	nothingSignedChanges(t, version.V2, []time.Duration{-30 * time.Hour, -5 * time.Minute, 5 * time.Minute, 30 * time.Hour})
-	nothingSignedChanges(t, version.Newest, []time.Duration{0})
+	for _, active := range []version.Cluster{version.V2, version.Newest} {
+		nothingSignedChanges(t, active, []time.Duration{-30 * time.Hour, -5 * time.Minute, 5 * time.Minute, 30 * time.Hour})
+	}
 }
 
 func nothingSignedChanges(t *testing.T, active version.Cluster, wrongBys []time.Duration) {

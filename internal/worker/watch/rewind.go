@@ -3,9 +3,9 @@ package watch
 // Before cluster version 2 steady time was the date. So clocks that were ahead then, and were put right, have left a progress
 // in the future, where no check has an age. This file brings such a progress back to the present, once.
 //
-// The time in between has been counted already. If the clocks only leapt over it, it was counted as an outage that has yet to
-// happen, and is counted again. If the service ran through it under wrong dates, its accounts are true and may have been
-// signed. They then stay, and no time is counted until the date has passed them.
+// The time in between has been counted already, and may have been signed. Its accounts stay, and no time is counted until the
+// date has passed them. The one exception is time that the clocks leapt over under release 0.5.1 or earlier. That was counted as
+// an outage that has yet to happen, in days that statements mark as unreliable, and is counted again.
 
 import (
 	"context"
@@ -69,7 +69,7 @@ func (s *Service) rewindIfAhead(ctx context.Context, f *fold) error {
 	f.close(f.LatestMs)
 	f.rewinding = &rewinding{lastEdit: f.Edit}
 	leapt := func(e excuse.Excuse) bool { return e.Region == "" && e.FromMs <= f.nowMs && f.nowMs < e.ToMs }
-	if slices.ContainsFunc(undoneOutages(f.snapshot, f.tenant), leapt) {
+	if f.Today.Rules == 0 && slices.ContainsFunc(undoneOutages(f.snapshot, f.tenant), leapt) {
 		for p := present; p.FromMs < f.LatestMs; p = f.calendar.pageAt(p.ToMs) {
 			f.rewinding.voidDays = append(f.rewinding.voidDays, p.id(f.tenant))
 		}

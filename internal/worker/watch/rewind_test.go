@@ -90,3 +90,27 @@ func TestAnIntervalThatWasShortenedUnderWrongClocksHoldsAfterTheUpgrade(t *testi
 	r.serve(3 * interval)
 	require.Equal(t, "silent stopped", r.state("a"))
 }
+
+// dayAcrossALeap returns the statements of one day from while clocks were ahead, and from after the upgrade.
+func dayAcrossALeap(t *testing.T, beforeUpgrade func(*rig)) (signed, later *api.Statement) {
+	t.Helper()
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	fromMs, running := r.NowMs(), map[string]attempt{"a": honest}
+	r.enrol("a")
+	r.rounds(1, running, 0)
+	r.setClocksBeforeVersion2(30 * time.Hour)
+	signed = facts(t, r.Service, "", fromMs, fromMs+dayMs)
+	r.setClocksBeforeVersion2(-30 * time.Hour)
+	beforeUpgrade(r)
+	r.store.Finish()
+	r.state("a")
+	r.rounds(5, running, 0)
+	require.Equal(t, "confirmed", r.state("a"))
+	r.skip(25 * time.Hour)
+	return signed, facts(t, r.Service, "", fromMs, fromMs+dayMs)
+}
+
+func TestADayThatWasSignedWhileClocksWereAheadStaysThroughTheUpgrade(t *testing.T) {
+	signed, later := dayAcrossALeap(t, func(*rig) {})
+	require.Equal(t, signed, later)
+}
