@@ -66,7 +66,7 @@ Another model then checked the entries against the code, its tests and its guide
 | What passes | The API's reference now tells the outcome from the decision `near`. |
 | A failing route | `health.md` has the exception. |
 | Enrolment | It is atomic, as the manual says. The changelog's old warning is outdated. |
-| Leaving `outside` | Open. The state ends after ten intervals of checks, even if none confirmed the server. The promise stays. |
+| Leaving `outside` | [Fixed](bugs/outside-lapses.md): only a confirmation ends the state. |
 | The order of an upgrade | Any order works. `cells.md` now says why verifiers go first. |
 | Old gates | `operations-upgrade.md` now says what they do with exclusion zones. |
 | Requests before an upgrade is finished | Open: an extract gets `not_found` and not `conflict`, as `operations-upgrade.md` now says. |

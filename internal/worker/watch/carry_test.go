@@ -152,7 +152,7 @@ func TestAFlagOutlivesWhatItWasAboutUnderAnotherCause(t *testing.T) {
 	r.rounds(proofLasts-1, map[string]attempt{"a": internet}, 0)
 	assert.Equal(t, "unconfirmed flagged_before_edit", r.state("a"))
 	r.rounds(2, map[string]attempt{"a": internet}, 0)
-	assert.Equal(t, "unprovable fits_site", r.state("a"))
+	assert.Equal(t, "outside", r.state("a"), "it has not been confirmed since it was rejected under this border")
 
 	r.check("a", casper)
 	edits["another region and back"](r)
@@ -162,14 +162,18 @@ func TestAFlagOutlivesWhatItWasAboutUnderAnotherCause(t *testing.T) {
 }
 
 func TestAShorterIntervalDoesNotMakeAProofLapseSooner(t *testing.T) {
-	r := newRig(t)
-	r.enrol("a")
+	r, inconclusive := newRig(t), map[string]attempt{"a": internet, "b": internet}
+	r.enrol("a", "b")
 	r.check("a", casper)
+	r.check("b", cheyenne)
 	r.change("a", api.ServerChange{IntervalSeconds: 30})
-	r.rounds(proofLasts-1, map[string]attempt{"a": internet}, 0)
+	r.change("b", api.ServerChange{IntervalSeconds: 30})
+	r.rounds(proofLasts-1, inconclusive, 0)
 	assert.Equal(t, "outside", r.state("a"))
-	r.rounds(2, map[string]attempt{"a": internet}, 0)
-	assert.Equal(t, "unprovable fits_site", r.state("a"))
+	assert.Equal(t, "unconfirmed not_at_site", r.state("b"))
+	r.rounds(2, inconclusive, 0)
+	assert.Equal(t, "outside", r.state("a"))
+	assert.Equal(t, "unprovable fits_site", r.state("b"))
 }
 
 func TestALongIntervalThatIsUndoneProlongsNoLaterConfirmation(t *testing.T) {
@@ -244,10 +248,11 @@ func TestALongIntervalThatIsUndoneExcusesNoSlots(t *testing.T) {
 func TestARemovedServersEvidenceStaysWithItsName(t *testing.T) {
 	for _, away := range []time.Duration{time.Hour, 23 * time.Hour, 25 * time.Hour, 100 * time.Hour} {
 		r := newRig(t)
-		r.enrol("a", "far", "honest")
+		r.enrol("a", "b", "far", "honest")
 		r.check("a", casper)
-		r.rounds(3, map[string]attempt{"a": internet, "far": distant, "honest": honest}, 0)
-		for _, name := range []string{"a", "far", "honest"} {
+		r.check("b", cheyenne)
+		r.rounds(3, map[string]attempt{"a": internet, "b": internet, "far": distant, "honest": honest}, 0)
+		for _, name := range []string{"a", "b", "far", "honest"} {
 			r.remove(name)
 			r.serve(5 * time.Second)
 		}
@@ -255,15 +260,15 @@ func TestARemovedServersEvidenceStaysWithItsName(t *testing.T) {
 		r.enrol("other")
 		r.serve(interval)
 		require.NoError(t, r.storeNow(t.Context(), cobalt))
-		assert.Equal(t, away < 24*time.Hour, r.follower(cobalt).Memories.Len() == 4, "a memory without evidence is kept for a day")
+		assert.Equal(t, away < 24*time.Hour, r.follower(cobalt).Memories.Len() == 5, "a memory without evidence is kept for a day")
 		r.remove("other")
-		r.enrol("a", "far", "honest")
+		r.enrol("a", "b", "far", "honest")
 		assert.Equal(t, []string{"outside", "unconfirmed too_far", "silent new"}, []string{r.state("a"), r.state("far"), r.state("honest")}, away)
 
-		r.rounds(proofLasts-4, map[string]attempt{"a": internet}, 0)
-		assert.Equal(t, "outside", r.state("a"), "the proof does not lapse while it is away")
-		r.rounds(2, map[string]attempt{"a": internet}, 0)
-		assert.Equal(t, "unprovable fits_site", r.state("a"))
+		r.rounds(proofLasts-4, map[string]attempt{"a": internet, "b": internet}, 0)
+		assert.Equal(t, []string{"outside", "unconfirmed not_at_site"}, []string{r.state("a"), r.state("b")}, "no proof lapses while it is away")
+		r.rounds(2, map[string]attempt{"a": internet, "b": internet}, 0)
+		assert.Equal(t, []string{"outside", "unprovable fits_site"}, []string{r.state("a"), r.state("b")})
 	}
 }
 

@@ -166,7 +166,7 @@ func (l *legacyMemory) migrated(s *server, x *state.Excuses) *state.Server {
 	for _, p := range l.proofs() {
 		p.AgeMs = max(0, l.CheckedMs-p.AtMs-x.DownMs(p.AtMs, l.CheckedMs))
 		p.LastsMs = lastsMs(p.AtMs)
-		if p.AtMs != 0 && p.AgeMs <= p.LastsMs {
+		if p.AtMs != 0 && m.Stands(&p) {
 			m.Proofs = append(m.Proofs, p)
 		}
 	}

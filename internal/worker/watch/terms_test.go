@@ -222,7 +222,7 @@ func TestNoEditClearsASharedAddress(t *testing.T) {
 
 func TestALongerIntervalBringsBackNoFlagThatHasLapsed(t *testing.T) {
 	for name, c := range map[string]struct{ first, then attempt }{
-		"two places": {casper, honest}, "outside": {casper, internet}, "elsewhere": {cheyenne, internet}, "addresses": {attempt{nat: true}, internet},
+		"two places": {casper, honest}, "elsewhere": {cheyenne, internet}, "addresses": {attempt{nat: true}, internet},
 	} {
 		r := newRig(t)
 		r.enrol("a")

@@ -111,7 +111,8 @@ func (h History) stands(proof Check) answer {
 	return answerOf(mostMs < 10*shortestMs, leastMs <= 10*longestMs)
 }
 
-// outside holds from a REJECTED until the server is confirmed. If that was under another border, it holds again when its own returns.
+// outside holds from a REJECTED until the server is confirmed. If that was under another border, it holds again if its own
+// returns before it has lapsed.
 func (h History) outside() (most answer) {
 	for _, proof := range h.Checks {
 		if proof.Result != Rejected {
@@ -123,16 +124,20 @@ func (h History) outside() (most answer) {
 			elsewhere = elsewhere || h.confirms(c)
 		}
 		last, _ := h.last(h.confirms)
-		returned := slices.ContainsFunc(h.since(last.AtMs), func(v Version) bool { return v.Border == proof.Asked.Border })
-		// Only the latest REJECTED is sure to be kept, and one under a border that was not in force may not have been outside.
-		superseded := h.showed(proof.AtMs, Rejected)
+		since := h.since(last.AtMs)
+		returned := slices.IndexFunc(since, func(v Version) bool { return v.Border == proof.Asked.Border })
+		stands := yes
 		switch {
-		case here, elsewhere && !returned:
-		case superseded || elsewhere && h.now().Border != proof.Asked.Border:
-			most = max(most, min(maybe, h.stands(proof)))
-		default:
-			most = max(most, h.stands(proof))
+		case here, elsewhere && returned < 0:
+			continue
+		case elsewhere:
+			stands = h.until(max(last.AtMs, since[returned].FromMs)).stands(proof)
 		}
+		// Only the latest REJECTED is sure to be kept, and one under a border that was not in force may not have been outside.
+		if h.showed(proof.AtMs, Rejected) || elsewhere && h.now().Border != proof.Asked.Border {
+			stands = min(maybe, stands)
+		}
+		most = max(most, stands)
 	}
 	return most
 }

@@ -36,7 +36,7 @@ const MostRejections = 5
 // A Proof is evidence against a server that rests on one check.
 type Proof struct {
 	Kind Kind `json:"kind"`
-	// AtMs is when it was made. It lapses once AgeMs is over LastsMs.
+	// AtMs is when it was made. It lapses once AgeMs is over LastsMs, but see Stands.
 	AtMs    int64 `json:"at_ms"`
 	AgeMs   int64 `json:"age_ms,omitzero"`
 	LastsMs int64 `json:"lasts_ms"`
@@ -119,13 +119,20 @@ func (all Proofs) overruled() Proofs {
 	})
 }
 
-// aged takes in a check. It stands for the time since the last, but for no more than an agent may take.
-func (all Proofs) aged(pace *Pace, nowMs int64, down downtime) Proofs {
-	return all.each(func(p *Proof) bool {
-		workedMs := down.working(max(p.AtMs, pace.HeardMs), nowMs)
-		p.AgeMs += min(max(workedMs, 0), Patience*pace.IntervalMs)
-		return p.AgeMs <= p.LastsMs
+// ageProofs takes in a check. It stands for the time since the last, but for no more than an agent may take.
+func (s *Server) ageProofs(down downtime) {
+	s.Proofs = s.Proofs.each(func(p *Proof) bool {
+		workedMs := down.working(max(p.AtMs, s.Pace.HeardMs), s.AtMs)
+		p.AgeMs += min(max(workedMs, 0), Patience*s.Pace.IntervalMs)
+		return s.Stands(p)
 	})
+}
+
+// Stands reports whether a proof has yet to lapse. A REJECTED does not until a confirmation has followed it, because a server
+// that is outside can make every later check INCONCLUSIVE by adding delay.
+func (s *Server) Stands(p *Proof) bool {
+	confirmedSince := !s.Site.Refuted || s.Confirmation.AtMs >= p.AtMs
+	return p.AgeMs <= p.LastsMs || p.Kind == Outside || p.Kind == Overruled && !confirmedSince
 }
 
 // proof returns one that is made now.

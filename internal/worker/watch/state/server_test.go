@@ -74,7 +74,30 @@ func TestStoppingTheAgentEndsNoProof(t *testing.T) {
 		assert.Equal(t, want, s.standing(), "a check stands for two intervals at most")
 		s.wait(minuteMs)
 		s.check(api.Inconclusive, Findings{})
-		assert.False(t, s.standing().Flagged())
+		assert.Equal(t, want.State == api.StateOutside, s.standing().Flagged())
+	}
+}
+
+func TestOnlyAConfirmationEndsOutside(t *testing.T) {
+	for _, region := range []string{denver.Region, "another, for a while"} {
+		s := newScript()
+		promise := func(region string) {
+			terms := s.Terms
+			terms.Region = region
+			terms.Enrolment += "+"
+			s.Edit(terms, &Excuses{}, &Excuses{})
+		}
+		s.check(api.Rejected, Findings{})
+		promise(region)
+		for range 10 * ProofLasts {
+			s.wait(minuteMs)
+			s.check(api.Inconclusive, Findings{})
+		}
+		promise(denver.Region)
+		s.Redraw(s.Border)
+		require.Equal(t, api.StateOutside, s.standing().State, region)
+		s.check(api.Confirmed, Findings{})
+		require.Equal(t, Standing{State: api.StateConfirmed}, s.standing())
 	}
 }
 

@@ -81,7 +81,7 @@ func (s *Server) Take(v *Verdict, x *Excuses) (counts Counts) {
 	case v.VerifiersDown: // It shows only that the agent is running.
 		s.Last.Spoiled = true
 	default:
-		s.Proofs = s.Proofs.aged(&s.Pace, s.AtMs, x.down)
+		s.ageProofs(x.down)
 		s.takeEvidence(v)
 		s.takeCheck(v, x)
 	}
@@ -141,6 +141,7 @@ func (s *Server) confirm(v *Verdict) {
 	// Releases before 0.5.0 did not keep a rejection's border.
 	s.Proofs = s.Proofs.withoutRejection(v.Asked.Border).withoutRejection(Hash{}).overruled().without(Elsewhere, ConfirmedAway, Mismatch, BeforeEdit)
 	s.Site.Refuted = false
+	s.Proofs = s.Proofs.each(s.Stands)
 	if v.Elsewhere {
 		s.prove(ConfirmedAway)
 	}
