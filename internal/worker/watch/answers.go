@@ -2,11 +2,12 @@ package watch
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/record"
@@ -27,13 +28,33 @@ func answersOf(rec *record.Record, momentMs int64) *state.Answers {
 		case counted:
 			answers.Slow[verifier] = report.Slow
 		case m.Discard != api.DiscardPaused && m.Discard != api.DiscardClockJumped:
-			answers.Slow[verifier] = math.MaxUint8
+			answers.Slow[verifier] = state.AllSlow
 		}
 	}
 	if rec.Judgement.Outcome == api.Confirmed {
 		answers.Anchors = bestAnchors(rec)
 	}
 	return answers
+}
+
+// nearestOf returns the two verifiers nearest to a site, of those that took part in a slot.
+func nearestOf(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, answers *state.Answers) (nearest state.Witnesses, _ error) {
+	var names []string
+	km := map[string]float64{}
+	for i, pick := range rec.Challenge.Picks {
+		if _, tookPart := answers.Slow[pick.Verifier]; !tookPart {
+			continue
+		}
+		listing, err := listingOf(snapshot, rec, i)
+		if err != nil {
+			return nearest, err
+		}
+		names = append(names, pick.Verifier)
+		km[pick.Verifier] = geo.DistanceKm(site, geo.Point(listing.Position))
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(km[a], km[b]) })
+	copy(nearest[:], names)
+	return nearest, nil
 }
 
 func countingReport(m record.Measurement) (wire.Report, bool) {

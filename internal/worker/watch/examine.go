@@ -76,6 +76,9 @@ func verdictOf(snapshot *catalog.Snapshot, excuser *state.Excuser, asked *server
 	if terms.Slot && !v.FollowUp {
 		v.Slot = answersOf(rec, issuedMs+state.LeadMs)
 		v.Slot.Hindered = len(hindered) > 0
+		if v.Slot.Nearest, err = nearestOf(snapshot, geo.Point(asked.Position), rec, v.Slot); err != nil {
+			return nil, err
+		}
 	}
 	v.Findings, err = examine(snapshot, geo.Point(asked.Position), rec, hindered, atMs)
 	if terms.Format() != challenge.FirstFormat {

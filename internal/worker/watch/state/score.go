@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"regioncheck/api"
@@ -14,6 +15,8 @@ import (
 const (
 	SlowPoints = 3
 	FlagPoints = 54
+	// AllSlow is the number of slow answers in a report that is missing.
+	AllSlow = math.MaxUint8
 	// MostFormer is how many former commitments' scores a server keeps.
 	MostFormer = 8
 	// waivedEvery is how many slots lie between two that are waived for a renewal.
@@ -27,10 +30,12 @@ type Witnesses [2]string
 type Answers struct {
 	// MomentMs is that of its challenge.
 	MomentMs int64
-	// Slow has the number of slow answers at each verifier that was picked and healthy. A missing report has all slow.
+	// Slow has the number of slow answers at each verifier that was picked and healthy. A missing report has AllSlow.
 	Slow map[string]uint8
 	// Anchors are set if it was CONFIRMED.
 	Anchors Witnesses
+	// Nearest are the two verifiers in Slow that are nearest to the site. The host has no say in which they are.
+	Nearest Witnesses
 	// Marginal are the verifiers that measured it, but had no limit or one that leaves its usual answer no time to spare.
 	Marginal []string
 	// Hindered says that one of its verifiers lacked UDP.
@@ -44,6 +49,20 @@ func (a *Answers) slowAt(witnesses Witnesses) (slow []uint8) {
 		}
 	}
 	return slow
+}
+
+// standIns are those of the nearest that are not known to be too far away, or too near the border, for an honest answer to be in time.
+func (a *Answers) standIns() (standIns Witnesses) {
+	for i, name := range a.Nearest {
+		if !slices.Contains(a.Marginal, name) {
+			standIns[i] = name
+		}
+	}
+	// A report that is missing beside one that cannot anchor the site would hardly have done so either.
+	if slow := a.slowAt(standIns); len(slow) == 1 && slow[0] == AllSlow {
+		return Witnesses{}
+	}
+	return standIns
 }
 
 // SlotCounts are of the slots that were not excused. Counted includes the Slow and the Missed.
@@ -73,7 +92,7 @@ type Score struct {
 	DoneMs  int64 `json:"done_ms,omitzero"`
 	Points  int   `json:"points,omitzero"`
 	Flagged bool  `json:"flagged,omitzero"`
-	// Troubled is the part of Points that is from excused slots, and Inherited the part that is from other commitments.
+	// Troubled is the part of Points that is from slots that earn no credit, and Inherited the part that is from other commitments.
 	Troubled  int `json:"troubled,omitzero"`
 	Inherited int `json:"inherited,omitzero"`
 	// LearnsMs is when the agent must have learnt of an edit that changed its slots. A slot that begins earlier cannot be
@@ -123,7 +142,7 @@ func (s *Server) scoreSlot(v *Verdict, x *Excuses) (counts SlotCounts) {
 		score.LearnsMs, score.EditedMs = 0, 0
 	}
 	if answers.Hindered || x.excusesSlot(slots, answers.MomentMs) {
-		score.addTroubled(answers)
+		score.addTroubled(answers, answers.Anchors)
 		return counts
 	}
 	// Under another border a witness may be outside, or so near it that every honest answer is slow.
@@ -140,6 +159,7 @@ func (s *Server) scoreSlot(v *Verdict, x *Excuses) (counts SlotCounts) {
 		slow = answers.slowAt(answers.Anchors)
 	}
 	if len(slow) == 0 {
+		s.scoreByStandIns(answers)
 		return counts
 	}
 	switch points := pointsFor(slow); {
@@ -152,6 +172,16 @@ func (s *Server) scoreSlot(v *Verdict, x *Excuses) (counts SlotCounts) {
 		score.add(points)
 	}
 	return counts.Plus(SlotCounts{Counted: 1})
+}
+
+// scoreByStandIns takes in a slot that had no witness and was not CONFIRMED, which a host can bring about by withholding reports.
+// Like an excused slot it earns no credit, since added delay would have kept it from being scored.
+func (s *Server) scoreByStandIns(answers *Answers) {
+	standIns := answers.standIns()
+	reported := slices.ContainsFunc(answers.slowAt(standIns), func(count uint8) bool { return count != AllSlow })
+	if s.Site.Left == nil && (reported || s.Score.Witnesses[0] != "") {
+		s.Score.addTroubled(answers, standIns)
+	}
 }
 
 // waiveRenewed takes in a verdict whose commitment was renewed during its check. Its slot was answered, so it is not missed.
@@ -174,8 +204,8 @@ func (s *Server) waiveRenewed(v *Verdict, x *Excuses) (counts SlotCounts) {
 // addTroubled takes in an excused slot. It earns no credit, and takes off only what such slots have added. But no confirmation
 // goes unscored, or a host that brings outages about would stay confirmed. Only its anchors' signed counts are used, as the
 // outage may have cost reports.
-func (t *Score) addTroubled(answers *Answers) {
-	slow := answers.slowAt(answers.Anchors)
+func (t *Score) addTroubled(answers *Answers, anchors Witnesses) {
+	slow := answers.slowAt(anchors)
 	if len(slow) == 0 {
 		return
 	}
