@@ -69,17 +69,17 @@ type Config struct {
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
 	Config
-	admission  *admit.Controller
-	queue      *queue.Queue
-	sets       *pick.Memory
-	metrics    *metrics
-	submitted  submitted
-	unanswered unanswered
-	lookups    *semaphore.Weighted
-	turns      *fair.Turns // for intricate regions
-	planning   *fair.Turns
-	promised   promisedTime
-	cold       atomic.Bool // it has yet to plan for its regions
+	admission            *admit.Controller
+	queue                *queue.Queue
+	sets                 *pick.Memory
+	metrics              *metrics
+	submitted            submitted
+	unanswered           unanswered
+	lookups, owedLookups *semaphore.Weighted
+	turns                *fair.Turns // for intricate regions
+	planning             *fair.Turns
+	promised             promisedTime
+	cold                 atomic.Bool // it has yet to plan for its regions
 
 	// These are the queue's lines. A submission passes through four: to be opened, to be judged while its roll call is
 	// out, to be saved once its verifiers have answered, and to be signed once it is saved.
@@ -120,6 +120,7 @@ func newOn(q *queue.Queue, config Config) *Coordinator {
 	c.called, c.saved = queue.NewLine(q, 1, c.saveSubmissions), queue.NewLine(q, 1, c.signVerdicts)
 	c.called.Pace = rate.NewLimiter(batchRate, batchBurst)
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, fair.NewTurns(intricateLimits()), semaphore.NewWeighted(maxLookups)
+	c.owedLookups = semaphore.NewWeighted(maxOwedLookups)
 	c.planning = newPlanning()
 	began := time.Now()
 	c.admission = admit.New(admit.Config{

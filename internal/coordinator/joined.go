@@ -15,10 +15,10 @@ func (c *Coordinator) awaitOthers(ctx context.Context, s *submitting) (*api.Verd
 	if err != nil || s.save.result.Err != nil || s.save.result.Sent.After(s.Arrived) {
 		return signed, err
 	}
-	if err := takeTurn(ctx, c.lookups); err != nil {
+	if err := takeTurn(ctx, c.owedLookups); err != nil {
 		return nil, err
 	}
-	defer c.lookups.Release(1)
+	defer c.owedLookups.Release(1)
 	switch saved, found, err := c.Ledger.FindOwed(ctx, s.terms.ID); {
 	case err != nil:
 		return nil, err

@@ -105,3 +105,20 @@ func TestAVerdictThatASlowDiskMadeLateDoesNotWaitForItAgain(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestALateVerdictDoesNotWaitForOthersLookUps(t *testing.T) {
+	for _, comesBack := range []time.Duration{0, time.Second} { // while its save lasts, and after it
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			submission := r.measure()
+			r.Ledger = slowMarks{r.ledger}
+			require.True(t, r.lookups.TryAcquire(maxLookups))
+			_, err := r.Submit(t.Context(), submission)
+			require.Error(t, err)
+			time.Sleep(comesBack)
+			require.NoError(t, r.Catalog.Load(t.Context()))
+			_, err = r.Submit(t.Context(), submission)
+			require.NoError(t, err)
+		})
+	}
+}

@@ -20,6 +20,8 @@ import (
 const (
 	// maxLookups bounds the repeats that stand at the ledger ahead of a save.
 	maxLookups = 64
+	// maxOwedLookups bounds those that finish a check. Behind a backlog every check needs one, so they must keep up with the saves.
+	maxOwedLookups = 1024
 	// repeatPause slows a caller whose address has used its share. Even reading its requests takes time.
 	repeatPause = time.Second
 )
@@ -118,7 +120,11 @@ func takeTurn(ctx context.Context, lookups *semaphore.Weighted) error {
 
 // lookUpVerdict returns the challenge's saved verdict. With none it returns the obstacle to judging it now, or nothing if there is none.
 func (c *Coordinator) lookUpVerdict(ctx context.Context, s *submitting, obstacle error) (*api.Verdict, error) {
-	if err := takeTurn(ctx, c.lookups); err != nil {
+	turns := c.lookups
+	if c.submitted.owes(s.terms.ID) {
+		turns = c.owedLookups
+	}
+	if err := takeTurn(ctx, turns); err != nil {
 		return nil, err
 	}
 	// Only the ledger's own time can tell that a challenge has expired, since another coordinator's save may be on its
@@ -139,7 +145,7 @@ func (c *Coordinator) lookUpVerdict(ctx context.Context, s *submitting, obstacle
 	if err == nil && !found && obstacle != nil && s.terms.Epoch != c.Ledger.Now().Epoch { // A recovery ends the epoch.
 		obstacle = cmp.Or(c.refuseSetAside(ctx, s), obstacle)
 	}
-	c.lookups.Release(1)
+	turns.Release(1)
 	switch {
 	case err != nil:
 		return nil, err

@@ -63,12 +63,17 @@ func (s *server) outdoes(leader *server, now time.Time) bool {
 	if s.stalled() {
 		return false
 	}
-	if leader == nil || leader.announcement.Term < s.announcement.Term || now.Sub(leader.heardAt) >= rpc.Silence {
+	if leader == nil || leader.announcement.Term < s.announcement.Term || leader.silent(now) {
 		return true
 	}
 	// If all links stall together, the cause is at this end.
 	since, stalled := leader.link.Stalled()
 	return stalled && s.link.WorkedSince(since)
+}
+
+func (s *server) silent(now time.Time) bool {
+	overdue := now.Sub(s.heardAt) - rpc.Silence
+	return overdue >= 0 && overdue >= s.link.Grace()
 }
 
 func (s *server) stalled() bool {

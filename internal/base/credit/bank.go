@@ -84,6 +84,9 @@ const (
 // remove. The capacity rises with any service, and but for a slow decay falls only in a drain, when the resource is busy.
 type Bank struct {
 	Kind
+	// Overflowing is set while the resource knows that it is full. A wait is then a queue for certain.
+	Overflowing bool
+
 	claims    map[uint64]dated
 	all       Claim // the claims together, at the last step
 	steppedAt time.Duration
@@ -237,7 +240,8 @@ func (b *Bank) overloaded() bool {
 	stalled := b.all.Demand > b.asks(carried) && b.queue() > LongestPause
 	// On a thin link answers come too far apart to show the growth. Behind a pause, a resource with room catches up at once.
 	swamped := rushed && b.queue() > b.Long && b.all.Arrived > flood*b.capacity
-	return (rushed || probed) && grows || swamped || stalled || b.crept > 3*b.Short || b.stood >= b.patience || b.all.Backlog > LongestBacklog
+	full := b.Overflowing && b.queue() > b.Short
+	return full || (rushed || probed) && grows || swamped || stalled || b.crept > 3*b.Short || b.stood >= b.patience || b.all.Backlog > LongestBacklog
 }
 
 // drained reports whether the queue has gone, or the wait has held still for so long that it must be delay.
@@ -249,7 +253,7 @@ func (b *Bank) drained(now time.Duration) bool {
 	if b.queue() < min((b.high-b.floor)/4, b.Long) { // Refusing has had its effect already.
 		patience = b.delay()
 	}
-	return b.all.Backlog < b.Short && (b.queue() <= b.notch() || now-b.movedAt > patience)
+	return b.all.Backlog < b.Short && (b.queue() <= b.notch() || now-b.movedAt > patience && !b.Overflowing)
 }
 
 // endDrain learns what the drain has shown. Only a queue shows the capacity, and only a delay the floor.

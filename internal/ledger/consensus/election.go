@@ -40,6 +40,7 @@ const (
 
 type election struct {
 	silent     int    // ticks since the leader was heard
+	excused    int    // more of them, which its grace has covered
 	ledIn      uint64 // the term in which it was
 	failed     int    // elections since then
 	patience   int    // ticks to wait beyond the lease and its turn
@@ -98,6 +99,7 @@ func (n *Node) heardLeader(term uint64) {
 		e.longest = max(e.longest, e.silent)
 	}
 	e.silent, e.failed, e.patience, e.yielded, e.ledIn = 0, 0, 0, false, term
+	e.excused = 0
 }
 
 // campaignSoon is harmless while a leader lives: its followers refuse the pre-vote.
@@ -134,6 +136,9 @@ func (n *Node) tickElection() {
 	e := &n.election
 	if n.ticks%forgetTicks == 0 {
 		e.longest = min(max(e.longest-1, 0), mostLease)
+	}
+	if n.excusesLeader() {
+		return
 	}
 	if e.silent++; e.silent >= n.lease() {
 		_ = n.raft.ForgetLeader() // never fails
@@ -237,7 +242,9 @@ func (n *Node) tickLeader() {
 		return
 	}
 	n.heardLeader(n.state.Term)
-	n.raft.Tick()
+	if !n.excusesMajority() {
+		n.raft.Tick()
+	}
 	if n.ticks-n.appliedAt >= stuckTicks+2*n.election.writeTicks {
 		n.HandOver()
 	}

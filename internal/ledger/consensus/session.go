@@ -19,6 +19,8 @@ type peer struct {
 	askAt int
 	// silentAt is the tick from which it counts as silent.
 	silentAt int
+	// graceTicks is SetGrace's.
+	graceTicks int
 	// whole says that by its last answer it had caught up since any start with an empty log.
 	whole bool
 	// final is the last entry that it has said is committed.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/base/codec"
@@ -14,6 +15,8 @@ type credits struct {
 	mu    sync.Mutex
 	bank  *credit.Bank
 	began time.Time
+	// overflowing says that no majority can be reached without a link that overflows.
+	overflowing atomic.Bool
 }
 
 func (e *engine) claim(_ *call, request []byte) ([]byte, error) {
@@ -31,6 +34,7 @@ func (e *engine) claim(_ *call, request []byte) ([]byte, error) {
 		c.bank = credit.NewBank(credit.Ledger)
 		c.began = time.Now()
 	}
+	c.bank.Overflowing = c.overflowing.Load()
 	grant := c.bank.Claim(time.Since(c.began), client, claim)
 	return credit.Append(nil, &grant), nil
 }

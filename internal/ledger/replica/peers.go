@@ -121,6 +121,21 @@ func (p *peers) queue() time.Duration {
 	return slices.Min(pings)
 }
 
+// overflowing reports whether a majority needs a link that has just overflowed.
+func (p *peers) overflowing(view entry.View) bool {
+	free, full := 1, 0
+	for _, name := range view.Voters() {
+		switch link := p.all()[name]; {
+		case link == nil || link.Err() != nil:
+		case link.Overflowed(rpc.Silence):
+			full++
+		case link.Grace() == 0:
+			free++
+		}
+	}
+	return full > 0 && free < view.Quorum()
+}
+
 // congestedAt is how much longer than usual a ping takes on a link that has no room to spare.
 const congestedAt = 25 * time.Millisecond
 

@@ -90,6 +90,7 @@ func (e *engine) place() {
 		return
 	}
 	e.countFull()
+	e.credits.overflowing.Store(e.peers.overflowing(e.status.View))
 	name, voters := e.cfg.Identity.Name, e.status.View.Voters()
 	own := placement.Replica{
 		Fit:  !e.status.Recovering && e.settling.over() && !e.full() && e.damage.problem() == "",
@@ -97,6 +98,7 @@ func (e *engine) place() {
 	}
 	var longest time.Duration
 	for peer, link := range e.peers.all() {
+		e.node.SetGrace(peer, link.Grace())
 		if roundTrip, heard := link.RoundTrip(); heard && slices.Contains(voters, peer) {
 			own.RoundTrips[peer], longest = roundTrip, max(longest, roundTrip)
 			if lately, heard := link.Lately(); heard && !e.status.Leader {

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -128,8 +127,9 @@ type Conn struct {
 	pace   pace
 
 	queueMu sync.Mutex
-	queue   []Frame
-	queued  chan struct{} // wakes Drain
+	// The backlog has saves and entries. All else overtakes them, so that heartbeats, votes and claims wait only for the socket.
+	urgent, backlog []Frame
+	queued          chan struct{} // wakes Drain
 }
 
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
@@ -244,7 +244,11 @@ func (c *Conn) flush() error {
 // Queue leaves a frame for Drain to send, and never waits.
 func (c *Conn) Queue(f Frame) {
 	c.queueMu.Lock()
-	c.queue = append(c.queue, f)
+	if f.Kind.spreads() {
+		c.backlog = append(c.backlog, f)
+	} else {
+		c.urgent = append(c.urgent, f)
+	}
 	c.queueMu.Unlock()
 	select {
 	case c.queued <- struct{}{}:
@@ -256,19 +260,14 @@ func (c *Conn) Queue(f Frame) {
 func (c *Conn) Queued() int {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
-	return len(c.queue)
+	return len(c.urgent) + len(c.backlog)
 }
 
-// withdraw takes frames of the chosen kinds back from the queue.
-func (c *Conn) withdraw(chosen func(Kind) bool) (frames []Frame) {
+// withdraw takes the backlog back.
+func (c *Conn) withdraw() (frames []Frame) {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
-	c.queue = slices.DeleteFunc(c.queue, func(f Frame) bool {
-		if chosen(f.Kind) {
-			frames = append(frames, f)
-		}
-		return chosen(f.Kind)
-	})
+	frames, c.backlog = c.backlog, nil
 	return frames
 }
 
@@ -276,10 +275,16 @@ func (c *Conn) withdraw(chosen func(Kind) bool) (frames []Frame) {
 func (c *Conn) dequeue(frames []Frame) []Frame {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
-	for size := 0; len(c.queue) > 0 && size < mostUnsent; c.queue = c.queue[1:] {
-		frames, size = append(frames, c.queue[0]), size+len(c.queue[0].Payload)
-		c.queue[0] = Frame{}
+	size := 0
+	take := func(queue []Frame) []Frame {
+		for ; len(queue) > 0 && size < mostUnsent; queue = queue[1:] {
+			frames, size = append(frames, queue[0]), size+len(queue[0].Payload)
+			queue[0] = Frame{}
+		}
+		return queue
 	}
+	c.urgent = take(c.urgent)
+	c.backlog = take(c.backlog)
 	return frames
 }
 

@@ -57,6 +57,7 @@ type session struct {
 	lastPing, pingBefore time.Duration
 	pingedAt             time.Time // zero unless a ping is out
 	workedAt             time.Time // when the last ping that has been answered was sent
+	congestion           congestion
 }
 
 // NewLink starts connecting. It passes each announcement to heard with the name in

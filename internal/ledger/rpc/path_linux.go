@@ -34,7 +34,10 @@ func limitResending(conn net.Conn) {
 func pathOf(conn net.Conn) (p path) {
 	onSocket(conn, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			p = path{time.Duration(info.Rtt) * time.Microsecond, time.Duration(info.Min_rtt) * time.Microsecond, info.Notsent_bytes > 0, info.Bytes_acked}
+			p = path{
+				roundTrip: time.Duration(info.Rtt) * time.Microsecond, least: time.Duration(info.Min_rtt) * time.Microsecond,
+				unsent: info.Notsent_bytes > mostUnsent/4, delivered: info.Bytes_acked, resent: info.Bytes_retrans,
+			}
 		}
 	})
 	return p

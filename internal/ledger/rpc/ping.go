@@ -50,7 +50,7 @@ func (l *Link) ping(ctx context.Context, s *session) {
 func (l *Link) RoundTrip() (time.Duration, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s := l.session; s != nil && s.roundTrip > 0 && time.Since(s.heardAt) < Silence {
+	if s := l.session; s != nil && s.roundTrip > 0 && (time.Since(s.heardAt) < Silence || time.Since(s.heardAt) < Silence+l.look().grace) {
 		return s.roundTrip, true
 	}
 	return 0, false

@@ -20,19 +20,20 @@ const (
 	// spreadPause is the least time between two spreadings.
 	// Connections that are no longer used stay open for as long, for their last replies.
 	spreadPause = 10 * time.Second
-	// mostUnsent bounds what waits in a socket, so that a backlog stays where it can be moved to other connections.
-	mostUnsent = 64 << 10
+	// mostUnsent bounds what waits in a socket, so that a backlog stays where it can be overtaken, or moved to other connections.
+	mostUnsent = 16 << 10
 )
 
 // A path is what the kernel knows of a connection. It is zero where that is not known.
 type path struct {
-	roundTrip, least time.Duration
-	unsent           bool
-	delivered        uint64 // bytes in all
+	roundTrip, least  time.Duration
+	unsent            bool
+	delivered, resent uint64 // bytes in all
 }
 
 // A watcher tells from regular looks at one connection's path whether it is held back. A link that is merely full has a
-// grown round trip too, and more connections would only overflow its queue. But it delivers no less than it did before.
+// grown round trip too, and more connections would only overflow its queue. But it delivers no less than it did before,
+// unless its capacity has fallen, and then it soon overflows.
 type watcher struct {
 	last  path
 	usual float64 // bytes between two looks while nothing was waiting
@@ -80,10 +81,12 @@ func (l *Link) watchPath(ctx context.Context, s *session) {
 		case <-ticks:
 		}
 		p := l.path(append(spread, s.conn)[0].conn)
-		switch {
-		case w.heldBack(p, spread == nil) && time.Since(spreadAt) > spreadPause:
+		switch overflowed := l.Overflowed(spreadPause); {
+		case w.heldBack(p, spread == nil) && time.Since(spreadAt) > spreadPause && !overflowed:
 			spreadAt = time.Now()
-			if conns, end, err := l.dialSpread(ctx, s); err == nil {
+			if conns, end, err := l.dialSpread(ctx, s); err == nil && l.Overflowed(spreadPause) {
+				end()
+			} else if err == nil {
 				l.moveTo(s, conns)
 				time.AfterFunc(spreadPause, retire)
 				spread, retire, w = conns, end, watcher{}
@@ -131,8 +134,9 @@ func (l *Link) moveTo(s *session, spread []*Conn) {
 	defer l.mu.Unlock()
 	old := append([]*Conn{s.conn}, s.spread...)
 	s.spread = spread
+	s.congestion.last = l.path(s.carrier().conn)
 	for _, conn := range old {
-		for _, f := range conn.withdraw(Kind.spreads) {
+		for _, f := range conn.withdraw() {
 			s.connFor(f.Kind).Queue(f)
 		}
 	}

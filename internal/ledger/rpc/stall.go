@@ -17,6 +17,9 @@ func (l *Link) Stalled() (since time.Time, stalled bool) {
 	}
 	// The shorter of two, since the ping that ended a stall says nothing of the route.
 	since = quietAt.Add(Silence + 2*min(s.lastPing, s.pingBefore))
+	if time.Now().After(since) {
+		since = since.Add(l.look().grace)
+	}
 	return since, time.Now().After(since)
 }
 
