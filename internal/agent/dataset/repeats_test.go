@@ -38,3 +38,18 @@ func TestTheShareOfRepeatsOffTheGridIsMeasured(t *testing.T) {
 		require.InDelta(t, share, got, share/10)
 	}
 }
+
+func TestFillerAndRepeatsOffTheGridAddUp(t *testing.T) {
+	const size, part = 8 << 20, 256 << 10
+	for _, pattern := range []string{"\x00", "0123456789abcdef"} {
+		data := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+		copy(data, bytes.Repeat([]byte(pattern), part/len(pattern)))
+		copy(data[size-part:], data[part+1:])
+		v := newVariety(size / dataproof.BlockSize)
+		v.add(data)
+		got, err := v.guessable()
+		require.ErrorIs(t, err, ErrGuessable)
+		require.InDelta(t, 2.0*part/size, got, 0.005)
+	}
+}

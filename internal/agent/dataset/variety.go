@@ -48,6 +48,8 @@ type variety struct {
 	sample map[uint64]struct{}
 	// phrases counts the copies of each, by its hash.
 	phrases map[uint64]uint64
+	// filler counts the blocks that are blank or the same as the one before. They have few phrases or none, so none is taken from them.
+	filler uint64
 	// resumed is the group before which an earlier run has added all. To add one again would count its phrases as repeats.
 	resumed uint64
 }
@@ -58,14 +60,22 @@ func newVariety(blocks uint64) *variety {
 
 func (v *variety) add(plaintext []byte) {
 	var hashes []uint64
+	var previous []byte
+	filler := map[int]bool{} // by the number of the block
+	number := 0
 	for block := range slices.Chunk(plaintext, dataproof.BlockSize) {
-		if hash := xxhash.Sum64(block); bits.TrailingZeros64(hash) >= v.zeros && !blank(block) {
+		if blank(block) || bytes.Equal(block, previous) {
+			filler[number] = true
+		} else if hash := xxhash.Sum64(block); bits.TrailingZeros64(hash) >= v.zeros {
 			hashes = append(hashes, hash)
 		}
+		previous = block
+		number++
 	}
-	phrases := v.phrasesIn(plaintext)
+	phrases := v.phrasesIn(plaintext, filler)
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.filler += uint64(len(filler))
 	for _, hash := range hashes {
 		v.sample[hash] = struct{}{}
 	}
@@ -77,12 +87,12 @@ func (v *variety) add(plaintext []byte) {
 }
 
 // phrasesIn returns their hashes. A run that repeats within a phrase's length could have one at every byte, so it gives one for each such length.
-func (v *variety) phrasesIn(plaintext []byte) (hashes []uint64) {
+func (v *variety) phrasesIn(plaintext []byte, filler map[int]bool) (hashes []uint64) {
 	var rolling uint64
 	rare, lastEnd := uint64(1)<<(64-phraseBits-v.zeros), 0
 	for i, b := range plaintext {
 		rolling = rolling<<1 + gear[b]
-		if end := i + 1; rolling < rare && end >= phraseBytes {
+		if end := i + 1; rolling < rare && end >= phraseBytes && !filler[i/dataproof.BlockSize] {
 			hash := xxhash.Sum64(plaintext[end-phraseBytes : end])
 			if end-lastEnd >= phraseBytes || hash != hashes[len(hashes)-1] {
 				hashes = append(hashes, hash)
@@ -114,7 +124,8 @@ func blank(block []byte) bool {
 
 // guessable returns the share of the blocks that are blank or repeat another, and refuses one that is too great.
 func (v *variety) guessable() (share float64, err error) {
-	share = max(v.repeatedPhrases(), 1-float64(uint64(len(v.sample))<<v.zeros)/float64(v.blocks))
+	filler := float64(v.filler) / float64(v.blocks)
+	share = max(filler+(1-filler)*v.repeatedPhrases(), 1-float64(uint64(len(v.sample))<<v.zeros)/float64(v.blocks))
 	if share > dataproof.MaxGuessable {
 		err = fmt.Errorf("%w: %.1f%% of its blocks are blank or repeat others, and the limit is %.0f%%. A host need not keep "+
 			"those to pass. Store and commit a compressed copy, such as a backup made with zstd", ErrGuessable, 100*share, 100*dataproof.MaxGuessable)
@@ -128,11 +139,12 @@ type savedVariety struct {
 	End     uint64
 	Sample  []uint64
 	Phrases map[uint64]uint64
+	Filler  uint64
 }
 
 func (v *variety) save(path string, end uint64) error {
 	var b bytes.Buffer
-	if err := gob.NewEncoder(&b).Encode(savedVariety{max(end, v.resumed), slices.Collect(maps.Keys(v.sample)), v.phrases}); err != nil {
+	if err := gob.NewEncoder(&b).Encode(savedVariety{max(end, v.resumed), slices.Collect(maps.Keys(v.sample)), v.phrases, v.filler}); err != nil {
 		return err
 	}
 	return keyfile.Write(path, b.Bytes())
@@ -151,6 +163,7 @@ func (v *variety) load(path string) error {
 		v.sample[hash] = struct{}{}
 	}
 	maps.Copy(v.phrases, saved.Phrases)
+	v.filler = saved.Filler
 	v.resumed = saved.End
 	return nil
 }
