@@ -11,7 +11,9 @@
 **A fault of the first fix,** found by reading it again. A server with data and long slots is refused only around each moment, and was `silent` in between. Other servers' refusals had hidden that.
 It now has an interval after each refusal of its own, as `TestAServerWhoseEverySlotIsRefusedIsNotSilentBetweenThem` shows.
 
-**Open.** Beyond 200,000 kept refusals, or 4,000 a second at one coordinator, names are dropped and the region is excused, since honest servers would otherwise be blamed.
-`TestKnownAFloodOfRefusalsExcusesEveryServer` is expected to fail.
+**A flood.** Beyond 200,000 kept refusals, or 4,000 a second at one coordinator, the first fix dropped the names and excused the region.
+Those that do not fit one change now wait for the next tick, so a coordinator saves up to 16,000 a second. Those that are too old to keep are joined into four periods for each server, which expire after 11 days.
 
-**Tests.** `TestRefusalsOfOneServerHideNeitherItsSlownessNorAnothersSilence` and `TestRefusalsOfOneServerNeverComeToExcuseTheOthers`.
+**Cost.** After such a flood, each refused server has one more entry in the catalog. It is also excused between those of its refusals that were joined. Refusals beyond 16,000 a second wait in memory, and a statement that is signed meanwhile does not have them.
+
+**Tests.** `TestAFloodOfRefusalsExcusesOnlyTheServersThatWereRefused`, `TestRefusalsOfOneServerHideNeitherItsSlownessNorAnothersSilence` and `TestRefusalsOfOneServerNeverComeToExcuseTheOthers`.

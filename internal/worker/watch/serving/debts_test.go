@@ -210,7 +210,13 @@ func TestBeforeVersion2AHostEarnsNoExcuseByDrawingABorder(t *testing.T) {
 }
 
 func TestRefusedSlotsThatAreNotKeptStayExcused(t *testing.T) {
-	r := newRig(t, 60)
+	refusedSlotsStayExcused(t, version.V2, "")
+	refusedSlotsStayExcused(t, version.Newest, "old")
+}
+
+func refusedSlotsStayExcused(t *testing.T, active version.Cluster, stamp string) {
+	t.Helper()
+	r := newRigAt(t, active, 60)
 	r.update(func(tx *catalog.Tx) {
 		for i := range int64(keptRows) {
 			lostRows.Put(tx, fmt.Sprintf("%s/%015d", cobalt, i), lostRow{Slots: []lostSlot{{slotID{"old", 100 * i}, region, 100*i + 5, 100*i + 9, loss{}}}})
@@ -225,5 +231,5 @@ func TestRefusedSlotsThatAreNotKeptStayExcused(t *testing.T) {
 	require.Error(t, err)
 	r.pass(2 * time.Second)
 	assert.Len(t, r.excuses(excuse.Down, "old"), keptRows-1)
-	assert.Equal(t, []excuse.Excuse{{Kind: excuse.LostSlots, Region: region, FromMs: 0, ToMs: 9}}, r.excuses(excuse.LostSlots, ""))
+	assert.Equal(t, []excuse.Excuse{{Kind: excuse.LostSlots, Region: region, Stamp: stamp, FromMs: 0, ToMs: 9}}, r.excuses(excuse.LostSlots, stamp))
 }

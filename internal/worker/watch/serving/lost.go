@@ -22,7 +22,7 @@ const (
 	lostSpanMs = 5000
 	// A row has up to slotsPerRow, and one change saves up to rowsAtOnce.
 	slotsPerRow, rowsAtOnce = 200, 20
-	// keptRows bounds the coordinators' memory. Older refusals excuse all servers of their time and region.
+	// keptRows bounds the coordinators' memory. Older failures are summed up by server.
 	keptRows = 1000
 )
 
@@ -97,14 +97,20 @@ func (p *Recorder) stillLost(all []lostSlot) (left []lostSlot) {
 	return left
 }
 
-// putLost saves as many failures as fit in one change, and as the cluster's version has a form for. It returns outages for the rest.
-func (p *Recorder) putLost(tx *catalog.Tx, byTenant map[string][]lostSlot) (rest []outage) {
+// putLost saves as many failures as fit in one change, and returns the others for the next. Before cluster version 3 it returns
+// outages for those, and for any that the version has no form for.
+func (p *Recorder) putLost(tx *catalog.Tx, byTenant map[string][]lostSlot) (rest []outage, later map[string][]lostSlot) {
 	nowMs, rows := p.Catalog.SteadyMs(), 0
+	later = map[string][]lostSlot{}
 	for tenant, all := range byTenant {
 		var named []lostSlot
 		for _, lost := range p.stillLost(all) {
 			fits := slotsOneByOne.On(tx.Version()) && len(named) < (rowsAtOnce-rows)*slotsPerRow
-			if lost.Refused && (!fits || !narrowExcuses.On(tx.Version())) {
+			if !fits && narrowExcuses.On(tx.Version()) {
+				later[tenant] = append(later[tenant], lost)
+				continue
+			}
+			if lost.Refused && !narrowExcuses.On(tx.Version()) {
 				rest = append(rest, lost.forAll(tenant, overload))
 				lost.Refused = false
 			}
@@ -124,11 +130,11 @@ func (p *Recorder) putLost(tx *catalog.Tx, byTenant map[string][]lostSlot) (rest
 	if rows > 0 {
 		rest = append(rest, forgetLost(tx, rows)...)
 	}
-	return rest
+	return rest, later
 }
 
 // fillLastRow returns the failures that a tenant's last row has no room for. With a row for each, a host that is refused
-// once a second would soon have them forgotten, and so have all its servers excused.
+// once a second would soon have them summed up.
 func fillLastRow(tx *catalog.Tx, tenant string, all []lostSlot, nowMs int64) (rest []lostSlot) {
 	var lastID string
 	for id := range lostRows.All(tx.Snapshot(), scoped(tenant, "")) {
@@ -145,7 +151,8 @@ func fillLastRow(tx *catalog.Tx, tenant string, all []lostSlot, nowMs int64) (re
 	return all[room:]
 }
 
-// forgetLost makes room for some rows. It returns outages in their place, since a coordinator may have yet to count that time.
+// forgetLost makes room for some rows. A coordinator may have yet to count their time, so it sums them up by server, or
+// before cluster version 3 returns outages in their place.
 func forgetLost(tx *catalog.Tx, room int) (wide []outage) {
 	byTenant := map[string][]string{}
 	for id := range lostRows.All(tx.Snapshot(), "") {
@@ -155,11 +162,16 @@ func forgetLost(tx *catalog.Tx, room int) (wide []outage) {
 	for tenant, ids := range byTenant { // This change may have added to its last.
 		byTenant[tenant] = ids[:len(ids)-1]
 	}
+	byServer := map[string][]lostSlot{}
 	for _, id := range oldestBeyond(byTenant, max(0, keptRows-room-len(byTenant))) {
 		row, _ := lostRows.Read(tx, id)
 		lostRows.Delete(tx, id)
 		tenant, _, _ := strings.Cut(id, "/")
 		for _, lost := range row.Slots {
+			if narrowExcuses.On(tx.Version()) {
+				byServer[scoped(tenant, lost.Stamp)] = append(byServer[scoped(tenant, lost.Stamp)], lost)
+				continue
+			}
 			if lost.Refused {
 				wide = append(wide, lost.forAll(tenant, overload))
 			}
@@ -168,6 +180,9 @@ func forgetLost(tx *catalog.Tx, room int) (wide []outage) {
 				wide = append(wide, lost.forAll(tenant, widened))
 			}
 		}
+	}
+	for id, lost := range byServer {
+		addToSummary(tx, id, lost)
 	}
 	return wide
 }

@@ -66,7 +66,7 @@ func Excuses(snapshot *catalog.Snapshot, tenant string, nowMs int64) (record exc
 			record.All = append(record.All, o.excuses(tenant)...)
 		}
 	}
-	record.All = append(record.All, lostSlotsOf(snapshot, tenant)...)
+	record.All = slices.Concat(record.All, lostSlotsOf(snapshot, tenant), summariesOf(snapshot, tenant))
 	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
 	record.Open = goingOn(record.All, nowMs)
 	return record

@@ -54,6 +54,8 @@ type Recorder struct {
 	*Service
 	// savedMs is when it last saved failures, and lookedMs when it last looked for a loss of UDP.
 	savedMs, lookedMs int64
+	// sweptMs is when it last looked for summaries that have expired.
+	sweptMs int64
 	// away says that it has been unable to serve since its last tick.
 	away bool
 	// unreachable is why its public address last failed it, at probedMs.
@@ -96,7 +98,7 @@ func (p *Recorder) Tick(ctx context.Context) error {
 	p.survey(p.Catalog.Snapshot())
 	p.debts.sweep(p.Catalog.SteadyMs())
 	p.collect(ctx)
-	return errors.Join(p.correct(ctx), p.note(ctx), p.record(ctx), p.saveFailures(ctx), p.withdraw(ctx))
+	return errors.Join(p.correct(ctx), p.note(ctx), p.record(ctx), p.saveFailures(ctx), p.withdraw(ctx), p.expireSummaries(ctx))
 }
 
 func (p *Recorder) record(ctx context.Context) error {
@@ -141,15 +143,21 @@ func (p *Recorder) saveFailures(ctx context.Context) error {
 	if len(lost)+len(p.cuts) == 0 {
 		return nil
 	}
+	var later map[string][]lostSlot
 	err := p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		putOutages(tx, append(p.putLost(tx, lost), p.cuts...))
+		var wide []outage
+		wide, later = p.putLost(tx, lost)
+		putOutages(tx, append(wide, p.cuts...))
 		return nil
 	})
 	if err != nil {
 		p.debts.putBack(lost)
 		return err
 	}
-	p.savedMs = p.Catalog.SteadyMs()
+	p.debts.putBack(later)
+	if len(later) == 0 { // Otherwise the next tick goes on.
+		p.savedMs = p.Catalog.SteadyMs()
+	}
 	p.cuts = nil
 	return nil
 }
