@@ -41,6 +41,9 @@ type transport struct {
 	// setup is how long the latest connection took to make. A slow network needs that long for an answer too.
 	setup     atomic.Int64
 	abandoned abandoned
+	// oneURL says that a call has no other coordinator to turn to, and opensSpares that openSpares is running.
+	oneURL      bool
+	opensSpares atomic.Bool
 
 	mu      sync.Mutex
 	current *http.Transport
@@ -49,7 +52,7 @@ type transport struct {
 }
 
 func newTransport(config Config) (*transport, error) {
-	t := &transport{caFile: config.CAFile}
+	t := &transport{caFile: config.CAFile, oneURL: len(config.URLs) == 1}
 	t.current = &http.Transport{
 		DialContext:         t.dial,
 		TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
@@ -130,6 +133,8 @@ type request struct {
 	// timeout leaves out the making of a connection, and starts again whenever more of the answer comes. connected is called once there is one.
 	timeout   time.Duration
 	connected func()
+	// spare says that it is made only to open a connection.
+	spare bool
 }
 
 func (t *transport) do(ctx context.Context, r request) error {
@@ -140,13 +145,21 @@ func (t *transport) do(ctx context.Context, r request) error {
 	deadline := time.AfterFunc(r.timeout, func() { cancel(context.DeadlineExceeded) })
 	defer deadline.Stop()
 	awaitAnswer := func() { deadline.Reset(r.timeout + min(time.Duration(t.setup.Load()), connectTimeout)) }
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
 	opens := new(opening)
 	ctx = context.WithValue(ctx, openingKey{}, opens)
 	ctx = httptrace.WithClientTrace(context.WithValue(ctx, callKey{}, ctx), &httptrace.ClientTrace{
 		DNSStart:         func(httptrace.DNSStartInfo) { deadline.Reset(connectTimeout) },
 		ConnectStart:     func(string, string) { deadline.Reset(connectTimeout) },
 		TLSHandshakeDone: func(tls.ConnectionState, error) { opens.end() },
+		TLSHandshakeStart: func() {
+			if t.oneURL && !r.spare {
+				go t.openSpares(waiting, r.url)
+			}
+		},
 		GotConn: func(got httptrace.GotConnInfo) {
+			stopWaiting()
 			connected.Store(true)
 			if reused.Store(got.Reused); !got.Reused {
 				t.setup.Store(int64(time.Since(began)))

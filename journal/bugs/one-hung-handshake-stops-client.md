@@ -11,3 +11,10 @@
 **Cost.** A frozen coordinator gets a handshake every 2 s from each such client.
 
 **Test.** `TestAHungHandshakeHoldsUpNoStream` and `stream.test.ts`.
+
+## Plain requests
+
+Another tester (a model) showed that this covered only streams. Agents make plain requests, so with one of two coordinators frozen behind a TCP balancer, 8 of 8 honest servers were signed as stopped.
+
+With one URL, a plain request whose handshake has taken 2 s now opens two spare connections, up to four times, and uses whichever works first. That costs a slow service up to eight more handshakes for each such client.
+`TestAHungHandshakeHoldsUpNoPlainRequest` shows it.
