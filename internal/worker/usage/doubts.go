@@ -6,6 +6,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/steady"
 )
 
@@ -42,13 +43,18 @@ func (s *Service) doubtsOf(ctx context.Context, tenant string) (doubts []api.Usa
 	return doubts, nil
 }
 
-// findUnnoted records the expired verdicts that release 0.6.0 passed over. That shows only if no recovery has left a gap in the numbers.
+// findUnnoted records the expired verdicts that release 0.6.0 passed over.
 func (s *Service) findUnnoted(ctx context.Context, tenant string, cursor uint64, counted []api.DayUsage) ([]skip, error) {
 	if totalOf(counted) >= cursor {
 		return nil, nil
 	}
 	head, err := s.Ledger.Head(ctx, tenant)
-	if err != nil || head.Floor > 0 || head.Expired == 0 {
+	if err != nil || head.Expired == 0 {
+		return nil, err
+	}
+	// Numbers can jump, but the tenant's tree has one leaf for each verdict, even one that has expired.
+	proofs, err := s.Ledger.Prove(ctx, ledger.ProofQuery{Tenant: tenant, Frontier: head.Seq})
+	if uncounted := head.Seq - min(cursor, head.Seq); err != nil || totalOf(counted)+uncounted >= proofs.Frontier.Size {
 		return nil, err
 	}
 	found := skip{UsageDoubt: api.UsageDoubt{Cause: api.UsageExpired}, UpTo: head.Expired}

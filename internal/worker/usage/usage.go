@@ -47,6 +47,7 @@ var errOvertaken = errors.New("another coordinator has counted these verdicts")
 type Ledger interface {
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
 	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
+	Prove(ctx context.Context, query ledger.ProofQuery) (ledger.Proofs, error)
 }
 
 // Service counts verdicts, and serves the counts.

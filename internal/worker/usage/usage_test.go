@@ -27,6 +27,8 @@ type daily struct {
 	store   *catalogtest.Store
 	expired uint64
 	lost    map[uint64]bool
+	// floor is the head's, and unused counts the numbers that no verdict had.
+	floor, unused uint64
 }
 
 func withDaily(t *testing.T, test func(*daily)) {
@@ -39,7 +41,7 @@ func withDaily(t *testing.T, test func(*daily)) {
 }
 
 func (d *daily) Head(context.Context, string) (ledger.Head, error) {
-	return ledger.Head{Seq: 9, TimeMs: noonMs(20), Expired: d.expired}, nil
+	return ledger.Head{Seq: 9, TimeMs: noonMs(20), Expired: d.expired, Floor: d.floor}, nil
 }
 
 func (d *daily) Read(_ context.Context, q ledger.Query) (ledger.Page, error) {
@@ -51,6 +53,11 @@ func (d *daily) Read(_ context.Context, q ledger.Query) (ledger.Page, error) {
 	default:
 		return ledger.Page{Saved: []ledger.Saved{{Seq: seq, TimeMs: noonMs(seq)}}, Next: seq, More: seq < 9}, nil
 	}
+}
+
+func (d *daily) Prove(_ context.Context, q ledger.ProofQuery) (proofs ledger.Proofs, _ error) {
+	proofs.Frontier.Size = q.Frontier - d.unused
+	return proofs, nil
 }
 
 func (d *daily) between(from, to string) *api.Usage {
@@ -121,5 +128,20 @@ func TestUsageOfDaysThatWrongClocksDatedIsNotComplete(t *testing.T) {
 			require.Equal(t, want, d.between("2027-01-04", "2027-01-05").Doubts)
 			require.True(t, d.between("2027-01-08", "2027-02-01").Complete)
 		})
+	}
+}
+
+func TestAJumpOfTheNumbersIsToldFromVerdictsThatWerePassedOver(t *testing.T) {
+	for _, floor := range []uint64{0, 1 << 50} {
+		for unused, complete := range map[uint64]bool{2: false, 3: true} {
+			withDaily(t, func(d *daily) {
+				d.expired, d.floor, d.unused = 3, floor, unused
+				require.NoError(d.t, d.Catalog.Update(d.t.Context(), func(tx *catalog.Tx) error {
+					cursors.Put(tx, "north", 3)
+					return nil
+				}))
+				require.Equal(d.t, complete, d.all().Complete, "floor %d", floor)
+			})
+		}
 	}
 }
