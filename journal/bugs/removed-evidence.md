@@ -6,8 +6,9 @@
 
 **Cause.** Its memory was dropped after a day or when there was no room, and the time away counted towards the lapse of a proof.
 
-**Fix.** A memory that holds evidence is kept, and its proofs are moved on by the time away. When there is no room, those without evidence go first. An index by name was not built, since 0.4.0 would not erase it after going back.
+**Fix.** A memory that holds evidence is kept, and its proofs are moved on by the time away. When there is no room, those without evidence go. An index by name was not built, since 0.4.0 would not erase it after going back.
 
-**Cost.** Enrolling a new name makes up to 32 more reads. A tenant's 100,000 memories are still a limit, past which the evidence against the first removed goes.
+**Cost.** Enrolling a new name makes up to 32 more reads. At first a tenant's 100,000 memories were still a limit, past which the evidence against the first removed went.
+Now none goes. Instead a tenant that has over a million removed servers with evidence can add no server until it has erased some, as `TestNoServerIsAddedWhileTooManyRemovedOnesHaveEvidence` shows.
 
 **Test.** `TestARemovedServersEvidenceStaysWithItsName`, `TestRemovingOtherServersPushesOutNoEvidence`, and the model's absences of 25 hours.

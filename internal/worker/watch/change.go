@@ -168,7 +168,7 @@ func (c *change) finish() error {
 		return nil
 	}
 	scaleAllowance(c.Tx, c.tenant, c.count)
-	err := cmp.Or(c.checkSize(), c.checkKeys())
+	err := cmp.Or(c.checkSize(), c.checkRemembered(), c.checkKeys())
 	if lastEdits.Put(c.Tx, c.tenant, c.Mark); err == nil && !c.whole {
 		err = c.save(c.Tx, c.tenant)
 	}

@@ -16,8 +16,10 @@ import (
 const (
 	// removedKeptMs is how long a memory that holds no evidence is kept.
 	removedKeptMs = dayMs
-	// mostMemories bounds the memories of a tenant that keeps removing servers and adding others. A large one may have twice its servers.
+	// mostMemories is how many a tenant can have before those without evidence are dropped. A large one may have twice its servers.
 	mostMemories = 2 * api.LargeFleet
+	// mostRemembered bounds the removed servers with evidence. Those without are never so many.
+	mostRemembered = api.MaxServers
 	// mostRecalls is how many reads find the removed versions.
 	mostRecalls = 32
 )
@@ -27,7 +29,7 @@ func awaitsReturn(m *state.Server, nowMs int64) bool {
 	return m.RemovedMs != 0 && (nowMs-m.RemovedMs <= removedKeptMs || m.Accused())
 }
 
-// makeRoom keeps the memories to a number. Those without evidence go first, and then those that were removed first.
+// makeRoom drops memories without evidence, the first removed first, until there are no more than so many.
 func (p *progress) makeRoom(most int) {
 	if p.Memories.Len() <= most {
 		return
@@ -36,24 +38,30 @@ func (p *progress) makeRoom(most int) {
 		stamp string
 		atMs  int64
 	}
-	var clean, accused []removal
+	var clean []removal
 	var m state.Server
 	for stamp, glance := range p.glances() {
 		if glance.RemovedMs == 0 {
 			continue
 		}
-		if compact.MustDecode(p.Memories.Record(stamp), &m); m.Accused() {
-			accused = append(accused, removal{stamp, m.RemovedMs})
-		} else {
+		if compact.MustDecode(p.Memories.Record(stamp), &m); !m.Accused() {
 			clean = append(clean, removal{stamp, m.RemovedMs})
 		}
 	}
-	for _, some := range [][]removal{clean, accused} {
-		slices.SortFunc(some, func(a, b removal) int { return cmp.Or(cmp.Compare(a.atMs, b.atMs), cmp.Compare(a.stamp, b.stamp)) })
-		for _, each := range some[:min(len(some), p.Memories.Len()-most)] {
-			p.Memories.Delete(each.stamp)
-		}
+	slices.SortFunc(clean, func(a, b removal) int { return cmp.Or(cmp.Compare(a.atMs, b.atMs), cmp.Compare(a.stamp, b.stamp)) })
+	for _, each := range clean[:min(len(clean), p.Memories.Len()-most)] {
+		p.Memories.Delete(each.stamp)
 	}
+}
+
+// checkRemembered refuses to add servers while too many removed ones are remembered, since evidence is never dropped.
+func (c *change) checkRemembered() error {
+	removed := sealOf(c.Snapshot(), c.tenant).Removed
+	if removed <= mostRemembered || c.count <= servers.Count(c.Snapshot(), scoped(c.tenant, "")) {
+		return nil
+	}
+	return api.Refuse(api.CodeConflict, "the service keeps evidence against %d removed servers, and adds no server while there are over %d: erase some, which takes effect at midnight UTC",
+		removed, mostRemembered)
 }
 
 // recallRemoved finds the removed servers that the progress remembers, if one of the timeline's edits may bring one back.

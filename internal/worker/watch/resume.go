@@ -62,6 +62,8 @@ type seal struct {
 	Edit      uint64 `json:"edit"`
 	SettledMs int64  `json:"settled_ms"`
 	RewoundMs int64  `json:"rewound_ms,omitzero"`
+	// Removed is how many removed servers it remembers.
+	Removed int `json:"removed,omitzero"`
 	// Place is 0 or 1, and begins the ids of its parts.
 	Place int `json:"place,omitzero"`
 }

@@ -73,6 +73,7 @@ func (s *Service) store(ctx context.Context, folded *fold, ended *day) (err erro
 	defer cancel()
 	w := &storing{tenant: folded.tenant, stepBytes: s.stepBytes, last: f.seal, rewinding: f.rewinding}
 	w.next = seal{ID: rand.Text(), Seq: f.Seq, Edit: f.Edit.Number, SettledMs: f.SettledMs, RewoundMs: f.RewoundMs}
+	w.next.Removed = max(0, f.Memories.Len()-len(f.enrolments))
 	if len(f.enrolments)+len(f.ended)+len(f.edits)+f.Today.Accounts.Len() == 0 { // Nobody follows the tenant after this.
 		w.idleAt = new(f.revision)
 		if err := s.dropErased(ctx, w.tenant, &f.progress); err != nil {
