@@ -11,7 +11,10 @@ export CGO_ENABLED := 0
 at_least = $(shell share=$$(($$(nproc) / 4)); echo $$((share > $(1) ? share : $(1))))
 GO_TEST = $(GO) test -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off
 
-.PHONY: build test test-api test-known lint cross test-arm64 demo promises sdk test-sdk package image clean
+# These tests each take seconds of a processor, and together half of all. They are in test-long, and not in test.
+LONG = ^($(shell paste -sd '|' .ci/long-tests))$$
+
+.PHONY: build test test-long test-api test-known lint cross test-arm64 demo promises sdk test-sdk package image clean
 
 # Builds bin/regioncheck and bin/regionlab. The compiler needs a sixth less time if it collects its garbage less often.
 build:
@@ -21,8 +24,11 @@ build:
 # The tests of released files mostly wait, so they go first.
 # The scenarios go last and alone: smoke needs most of two cores, and checks that wait for one are not confirmed.
 test: build
-	$(GO_TEST) ./internal/released $$($(GO) list ./... | grep -vxE 'regioncheck/(api|cmd/regionlab|internal/released)')
+	@$(GO_TEST) -skip '$(LONG)' ./internal/released $$($(GO) list ./... | grep -vxE 'regioncheck/(api|cmd/regionlab|internal/released)')
 	$(GO_TEST) ./cmd/regionlab
+
+test-long: build
+	@$(GO_TEST) -run '$(LONG)' $$(grep -rlwFf .ci/long-tests --include '*_test.go' ./client ./cmd/regioncheck ./evidence ./examples ./internal ./lab ./packaging ./prover | xargs dirname | sort -u)
 
 # Holds a real cluster to the OpenAPI description. It is not part of test, since the validator takes as long to compile
 # as both programs, even without inlining and debug data.
