@@ -45,7 +45,7 @@ func (s *service) checkpoint(r *web.Request) (any, error) {
 	return verdict.Checkpoint(r.Tenant, head, proofs.Frontier, s.Keys)
 }
 
-// earlierHead returns the head as it was when the request's verdict had just been saved. It has that time, so it hides no later verdict.
+// earlierHead returns the head as it was when the request's verdict had just been saved. No later verdict is dated before it.
 func (s *service) earlierHead(r *web.Request, head ledger.Head) (ledger.Head, error) {
 	upTo, err := numbers(r.URL.Query(), "up_to")
 	if err != nil || upTo[0] >= head.Seq {
@@ -63,8 +63,19 @@ func (s *service) earlierHead(r *web.Request, head ledger.Head) (ledger.Head, er
 	}
 	last := page.Saved[0]
 	head.Seq, head.Chain = last.Seq, last.Chain
-	head.TimeMs = min(head.TimeMs, last.TimeMs)
-	return head, nil
+	head.TimeMs, err = s.earliestAfter(r, last.Seq, min(head.TimeMs, last.TimeMs))
+	return head, err
+}
+
+// earliestAfter returns the earliest of a time and those of the verdicts after a number. Clocks that are put right set the time back.
+func (s *service) earliestAfter(r *web.Request, seq uint64, timeMs int64) (_ int64, err error) {
+	for page := (ledger.Page{Next: seq, More: true}); page.More && err == nil; {
+		page, err = s.Ledger.Read(r.Context(), ledger.Query{Tenant: r.Tenant, After: page.Next, ToMs: timeMs, Limit: 1})
+		if len(page.Saved) > 0 {
+			timeMs = page.Saved[0].TimeMs
+		}
+	}
+	return timeMs, err
 }
 
 // numbers reads a parameter that must be given.
