@@ -12,6 +12,9 @@ import (
 // A handshake that hangs gets so many spare connections at a time, so many times. That bounds the load on a service that is only slow.
 const sparesAtOnce, spareRounds = 2, 4
 
+// spareTimeout is how long a spare waits for its answer.
+const spareTimeout = time.Second
+
 // openSpares makes other connections while a call waits for a handshake, which a load balancer may have passed to a frozen
 // coordinator. net/http gives the call the first that falls idle.
 func (t *transport) openSpares(waiting context.Context, callURL string) {
@@ -21,13 +24,18 @@ func (t *transport) openSpares(waiting context.Context, callURL string) {
 	}
 	defer t.opensSpares.Store(false)
 	ready := url.URL{Scheme: target.Scheme, Host: target.Host, Path: "/v1/ready"}
-	spare := request{method: http.MethodHead, url: ready.String(), timeout: time.Second, connected: func() {}, spare: true}
-	for round := 0; round < spareRounds && waiting.Err() == nil; round++ {
-		limited, cancel := context.WithTimeout(waiting, redialEvery)
+	spare := request{method: http.MethodHead, url: ready.String(), timeout: spareTimeout, connected: func() {}, spare: true}
+	for range spareRounds {
 		for range sparesAtOnce {
-			go func() { _ = t.do(limited, spare) }() // Any answer leaves a connection.
+			go func() {
+				// It outlasts the wait, because to cancel it would close the connection that the call has just been given.
+				limited, cancel := context.WithTimeout(context.WithoutCancel(waiting), redialEvery)
+				defer cancel()
+				_ = t.do(limited, spare) // Any answer leaves a connection.
+			}()
 		}
-		<-limited.Done()
-		cancel()
+		if sleep.For(waiting, redialEvery) != nil {
+			return
+		}
 	}
 }

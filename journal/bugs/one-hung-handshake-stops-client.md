@@ -18,3 +18,7 @@ Another tester (a model) showed that this covered only streams. Agents make plai
 
 With one URL, a plain request whose handshake has taken 2 s now opens two spare connections, up to four times, and uses whichever works first. That costs a slow service up to eight more handshakes for each such client.
 `TestAHungHandshakeHoldsUpNoPlainRequest` shows it.
+
+The first version cancelled the spares once the call had a connection. On a cluster that sometimes closed the very connection, and failed the call. `TestASpareOutlastsTheWaitThatItEnds` has that.
+
+**Left.** Each hung handshake still costs 2 s or more, which can cost a slot at intervals of about 10 s.
