@@ -8,6 +8,6 @@
 
 **Fix.** The loop waits half a second for a tenant, and then goes on beside it. The search ends when it has all, and its repeat passes over what it has ruled out. A statement reads the edits in its gaps only up to its last version.
 
-**Left.** A report of a past period still reads every later version, and a statement every erasure. Changes and past days are kept for ever by design, since auditors and statements need them.
+**Left.** A statement still reads every erasure, as `TestKnownAStatementReadsEveryErasure` shows. Changes and past days are kept for ever by design, since auditors and statements need them.
 
 **Tests.** `TestASlowTenantHoldsUpNoOthersFeed` and `TestASearchForFormerVersionsKeepsItsProgress`.

@@ -3,12 +3,14 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
@@ -55,7 +57,7 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 		return nil, api.Refuse(api.CodeTooLarge, "a report covers at most %d servers, and the tenant has %d: take a statement for each label", api.MaxListedServers, count)
 	}
 	days := calendarOf(snapshot.Timeline())
-	former, earlier, endMs, err := s.formerIn(ctx, tenant, days, fromMs, toMs)
+	former, earlier, endMs, err := s.formerIn(ctx, snapshot, tenant, days, fromMs, toMs)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +117,9 @@ func dated(record excuse.Record, days *calendar) excuse.Record {
 
 // formerIn returns the enrolments that have ended and were in force in the period, or if those are
 // too many, in the part of it before endMs. It also returns the commitments of versions that ended no enrolment, by stamp.
-func (s *Service) formerIn(ctx context.Context, tenant string, days *calendar, fromMs, toMs int64) (former []*server, earlier map[string][]commitmentUntil, endMs int64, err error) {
+func (s *Service) formerIn(
+	ctx context.Context, snapshot *catalog.Snapshot, tenant string, days *calendar, fromMs, toMs int64,
+) (former []*server, earlier map[string][]commitmentUntil, endMs int64, err error) {
 	endMs, earlier = toMs, map[string][]commitmentUntil{}
 	visit := func(_ string, enrolled *server) {
 		if enrolled.UntilMs == 0 && enrolled.Data != "" && enrolled.Began.AtMs <= days.steadyRange(endMs).ToMs+clockSlack.Milliseconds() {
@@ -135,8 +139,60 @@ func (s *Service) formerIn(ctx context.Context, tenant string, days *calendar, f
 			former = slices.DeleteFunc(former, func(later *server) bool { return later.SinceMs >= endMs })
 		}
 	}
-	err = s.eachFormer(ctx, tenant, days.steadyRange(fromMs).FromMs, visit)
-	return former, earlier, endMs, err
+	outlasting, err := s.eachFormerOf(ctx, snapshot, tenant, span{days.steadyRange(fromMs).FromMs, days.steadyRange(toMs).ToMs}, visit)
+	return append(outlasting, former...), earlier, endMs, err
+}
+
+// eachFormerOf visits at least the former versions that were in force in a steady time. If the day after that has been stored,
+// its accounts say which of them ended later, so the search ends with those. It returns the last that it has of each such enrolment.
+func (s *Service) eachFormerOf(ctx context.Context, snapshot *catalog.Snapshot, tenant string, period span, visit func(string, *server)) (outlasting []*server, _ error) {
+	afterMs := period.ToMs + clockSlack.Milliseconds()
+	d, err := s.wholeDayAt(ctx, snapshot, tenant, afterMs)
+	if err != nil {
+		return nil, err
+	}
+	if d.Accounts.Len() == 0 {
+		return nil, s.eachFormer(ctx, tenant, period.FromMs, visit)
+	}
+	versions := map[string]*server{}
+	for version := range d.Accounts.Records() {
+		versions[version] = nil
+	}
+	if err := s.findVersions(ctx, snapshot, tenant, d.FromMs, versions); err != nil {
+		return nil, err
+	}
+	if err := s.migrateFormer(ctx, tenant); err != nil {
+		return nil, err
+	}
+	if err := formerServers.Each(ctx, s.Catalog, formerID(tenant, max(period.FromMs, 0), ""), formerID(tenant, afterMs+1, ""), visit); err != nil {
+		return nil, err
+	}
+	later := slices.DeleteFunc(slices.Collect(maps.Values(versions)), func(v *server) bool { return v == nil || v.Ended.AtMs <= afterMs })
+	slices.SortFunc(later, func(a, b *server) int { return cmp.Compare(a.Ended.Number, b.Ended.Number) })
+	for _, version := range later {
+		visit("", version)
+		current, enrolled := servers.Get(snapshot, scoped(tenant, version.Name))
+		if version.ErasedAs == "" && (!enrolled || current.Stamp != version.Stamp) {
+			outlasting = append(outlasting, version)
+		}
+	}
+	return outlasting, nil
+}
+
+// wholeDayAt returns a stored day that has an account of every version in force at a steady time, or else an empty one.
+func (s *Service) wholeDayAt(ctx context.Context, snapshot *catalog.Snapshot, tenant string, ms int64) (day, error) {
+	none := newDay(0, 0)
+	if sealOf(snapshot, tenant).RewoundMs != 0 { // The day may have been stored before it came.
+		return none, nil
+	}
+	d, err := s.storedDay(ctx, calendarOf(snapshot.Timeline()).pageAt(ms).id(tenant), "")
+	if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeTooLarge {
+		return none, nil
+	}
+	if err != nil || d == nil || d.Rules == 0 || ms < d.FromMs || ms >= d.ToMs || d.ToMs > s.Catalog.SteadyMs() {
+		return none, err
+	}
+	return *d, nil
 }
 
 // eachFormer visits the versions that ended since a steady time.
