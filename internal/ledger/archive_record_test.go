@@ -140,6 +140,12 @@ func TestNoChangeOfLeaderProlongsThePauseAfterARestartOfAll(t *testing.T) {
 		s := startShipping(t, 3)
 		time.Sleep(mostLost)
 		ledgertest.PowerCut(100, s.Nodes...)
+		holdingEpoch := func() uint64 {
+			holder, err := pack.ReadHolder(t.Context(), s.archive)
+			require.NoError(t, err)
+			return holder.Epoch
+		}
+		stopped := holdingEpoch()
 		for _, n := range s.Nodes {
 			n.ScrubEvery = 2 * pause
 			n.Start()
@@ -151,8 +157,10 @@ func TestNoChangeOfLeaderProlongsThePauseAfterARestartOfAll(t *testing.T) {
 			time.Sleep(pause / 6)
 			s.restartLeader()
 		}
-		require.Zero(t, s.backedUp(), "it may be a clone")
+		require.Equal(t, stopped, holdingEpoch(), "it may be a clone")
+		require.Equal(t, last.Seq, s.backedUp())
 		time.Sleep(pause + mostLost/2 - time.Since(began))
+		require.NotEqual(t, stopped, holdingEpoch())
 		require.Equal(t, last.Seq, s.backedUp())
 	})
 }

@@ -16,8 +16,6 @@ func TestKnownALossOfEveryReplicaLosesNoReturnedVerdict(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 1)
 		time.Sleep(mostLost)
-		s.Nodes[0].ScrubEvery = time.Minute
-		s.restartWith(s.archive)
 		last := s.save("ann")
 		s.Nodes[0].Wipe()
 		backedUp := s.backedUp()

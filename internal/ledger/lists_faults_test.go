@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -68,10 +69,19 @@ func TestARestoredLedgerServesNobodyUntilItHasTheArchivesErasuresAndRevocations(
 		requireKeyRevoked(t, c)
 
 		time.Sleep(mostLost)
-		s.archive.Fault.Store(&down)
-		s.restartWith(s.archive)
-		s.save("no later start waits")
+		s.restartWith(withoutList{s.archive})
+		s.save("no later start waits for the list")
 	})
+}
+
+// withoutList fails every listing of the list of erasures.
+type withoutList struct{ pack.Archive }
+
+func (a withoutList) List(ctx context.Context, prefix string) ([]string, error) {
+	if strings.HasPrefix(prefix, "list-") {
+		return nil, archiveIsDown(ctx)
+	}
+	return a.Archive.List(ctx, prefix)
 }
 
 func TestAReplicaThatCannotReadItsListServesNobody(t *testing.T) {
@@ -112,12 +122,15 @@ func TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt(t *testing.
 		s.Client().Close()
 
 		n.Disk, n.Credentials = old.Disk, old.Credentials
-		s.archive.Fault.Store(new(archiveIsDown)) // Otherwise the recovery's backup would stop this ledger.
+		n.Archive = nil // Otherwise the recovery's backup would stop this ledger.
 		n.Start()
 		c := s.NewClient(identity.Coordinator)
 		setDays(t, c, true, "north", 2)
 		save(t, c, proposal(c, "north", forgotten))
-		s.archive.Fault.Store(nil)
+		n.Stop()
+		n.Archive = s.archive
+		n.Start()
+		time.Sleep(mostLost)
 		status, err := c.Status(patient(t))
 		require.NoError(t, err)
 		s.takeArchive(status.Members[0])

@@ -116,3 +116,51 @@ func TestAnErasureThatWaitsForTheOperatorDoesNotEndTheBackup(t *testing.T) {
 		require.Equal(t, last.Seq, s.backedUp())
 	})
 }
+
+func TestTheBackupGoesOnAtOnceAfterARestartOfAll(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Minute
+		for range 2 {
+			s.restartWith(s.archive)
+			last := s.save("ann")
+			time.Sleep(3 * time.Second)
+			require.Equal(t, last.Seq, s.backedUp())
+		}
+		last := s.save("bob")
+		time.Sleep(time.Minute)
+		require.Equal(t, last.Seq, s.backedUp())
+		require.NotContains(t, strings.Join(s.names(), " "), "early")
+	})
+}
+
+func TestARunningLedgerVoidsWhatItsCloneShipsEarly(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		kept := s.save("ann")
+		time.Sleep(mostLost)
+		startOriginal := copyMachines(s.Nodes...)
+		s.Nodes[0].ScrubEvery = time.Minute
+		s.restartWith(s.archive)
+		for range 100 {
+			s.save("in the clone")
+		}
+		time.Sleep(3 * time.Second)
+		s.Client().Close()
+		s.Nodes[0].Stop()
+		early := map[any]any{}
+		for name := range s.archive.Objects.Range {
+			if strings.Contains(name.(string), "early") {
+				early[name], _ = s.archive.Objects.LoadAndDelete(name)
+			}
+		}
+		require.NotEmpty(t, early)
+		startOriginal()
+		time.Sleep(time.Minute)
+		for name, content := range early {
+			s.archive.Objects.Store(name, content)
+		}
+		require.Equal(t, kept.Seq, s.backedUp())
+	})
+}

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -32,15 +31,17 @@ func TestALedgerThatIsRolledBackPastItsBackupButNotItsHolderLeavesTheBackupAlone
 				s.Client().Close() // Its mark would stop the ledger.
 				s.archive.Objects.Store("holder.json", holder)
 
-				s.archive.Fault.Store(new(func(context.Context) error { return errors.New("the log grows before the archive is seen") }))
+				n.Archive = nil // The log grows before the archive is seen.
 				n.Disk, n.Credentials = image.Disk, image.Credentials
 				n.Start()
 				c := s.NewClient(identity.Coordinator)
 				for range savedSince {
 					save(t, c, proposal(c, "north", "cy"))
 				}
-				s.archive.Fault.Store(nil)
 				before := s.names()
+				n.Stop()
+				n.Archive = s.archive
+				n.Start()
 				time.Sleep(time.Minute)
 				require.ElementsMatch(t, before, s.names())
 				require.Equal(t, lost.Seq, s.backedUp())

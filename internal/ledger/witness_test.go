@@ -69,22 +69,76 @@ func TestTheBackupStopsALedgerWhoseEveryNodeIsRolledBack(t *testing.T) {
 	})
 }
 
-func TestAnArchiveThatFailsHoldsNoStartUpAndStopsNoLedgerThatHasServed(t *testing.T) {
+func TestARollbackIsNotServedWhileTheArchiveFails(t *testing.T) {
 	for name, fault := range map[string]func(context.Context) error{"down": archiveIsDown, "hanging": archiveHangs} {
 		simtest.Run(t, name, func(t *testing.T) {
 			s := startShipping(t, 3)
-			s.rollBackEveryNode(&fault)
-			_, err := s.NewClient(identity.Coordinator).Head(within(t, 6*time.Second), "north")
+			lost := s.rollBackEveryNode(&fault)
+			_, err := s.NewClient(identity.Coordinator).Head(within(t, 15*time.Second), "north")
+			require.Error(t, err)
+			status, err := s.NewClient(identity.Ledger).Status(patient(t))
 			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(status), "not rolled back")
 			s.archive.Fault.Store(nil)
 			time.Sleep(30 * time.Second)
-			c := s.NewClient(identity.Coordinator)
-			save(t, c, proposal(c, "north", "cy"))
-			status, err := c.Status(patient(t))
-			require.NoError(t, err)
-			require.Contains(t, fmt.Sprint(status), "older disks")
+			s.requireRefusal(lost)
 		})
 	}
+}
+
+func TestALedgerThatWaitsForItsArchiveServesOnceThatAnswersOrIsLeftOut(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.save("ann")
+		time.Sleep(mostLost)
+		s.archive.Fault.Store(new(archiveIsDown))
+		s.Nodes[0].Stop()
+		s.Nodes[0].Start()
+		time.Sleep(mostLost)
+		s.archive.Fault.Store(nil)
+		s.AwaitReady()
+		s.save("bob")
+		s.restartWith(nil)
+		s.save("cy")
+	})
+}
+
+func TestTheBackupIsAWitnessAgainstDisksThatRecordNoComparison(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		n := s.Nodes[0]
+		s.save("ann")
+		time.Sleep(mostLost)
+		key := n.BackupKey
+		n.BackupKey = nil // It now compares nothing, like 0.6.0.
+		s.restartWith(s.archive)
+		_, err := s.Client().Txn(patient(t), ledger.Txn{Delete: []string{"ledger/archive"}})
+		require.NoError(t, err)
+		putBack := copyMachines(n)
+		n.BackupKey = key
+		s.restartWith(s.archive)
+		lost := s.save("bob")
+		time.Sleep(mostLost)
+		s.Client().Close()
+		putBack()
+		s.requireRefusal(lost)
+	})
+}
+
+func TestAnIdleCloneThatCanWriteDoesNotStopTheLedger(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		kept := s.save("ann") // It is left to the clone to ship.
+		startOriginal := copyMachines(s.Nodes...)
+		s.restartWith(s.archive)
+		time.Sleep(3 * time.Minute) // It merges its pieces.
+		s.Client().Close()
+		startOriginal()
+		_, found, err := s.NewClient(identity.Coordinator).Find(within(t, 10*time.Second), kept.ID)
+		require.NoError(t, err)
+		require.True(t, found)
+	})
 }
 
 func TestARollbackThatLosesOnlyIdleTimeIsServed(t *testing.T) {

@@ -123,7 +123,10 @@ func (t Txn) List() (list List, err error) {
 	return list, err
 }
 
+// Lists reports whether the Txn adds to the replicas' lists.
+func (t Txn) Lists() bool { return slices.ContainsFunc(t.Put, listed) }
+
 // AwaitsList reports whether the Txn may be answered only once the leader's list is up to date.
 func (t Txn) AwaitsList() bool {
-	return slices.ContainsFunc(t.Put, listed) || slices.Contains(t.If, Cond{Key: AwaitListKey})
+	return t.Lists() || slices.Contains(t.If, Cond{Key: AwaitListKey})
 }

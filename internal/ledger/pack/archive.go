@@ -96,17 +96,7 @@ func (f Folder) Upload(ctx context.Context, info *Info, p Purge, unanswered func
 			if err := p.requirePurged(r); err != nil {
 				return err
 			}
-			// The file was checked when it was saved, and comparing costs far less.
-			var same bool
-			var err error
-			_ = f.useFile(ctx, f.Path(info), info, func(file *Reader) error { // Without the file, the object is checked by itself.
-				same, err = r.sameAs(file)
-				return nil
-			})
-			if same || err != nil {
-				return err
-			}
-			return r.Check(ctx)
+			return f.checkAgainstFile(ctx, info, r)
 		})
 	}
 	// Another replica may have put it there.

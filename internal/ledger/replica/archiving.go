@@ -74,6 +74,9 @@ func (e *engine) archiveProblem() string {
 	if e.awaitsArchivedList() {
 		problems = append(problems, "it serves nobody until it has read the archive's erasures and revocations, or is started without --archive")
 	}
+	if e.awaitsWitness() {
+		problems = append(problems, unwitnessed)
+	}
 	for name := range e.packing.lost.Range {
 		problems = append(problems, fmt.Sprint(name, " is missing or altered"))
 		break

@@ -59,6 +59,9 @@ func (e *engine) proposeEpoch(change clock.Change) {
 	epoch := entry.Epoch{ID: rand.Uint64() | 1, LastMs: change.Last.Milliseconds(), Measured: change.Measured}
 	epoch.AfterLoss = e.node.MayHaveLost() || e.store.Applied().Epoch == 0
 	command := entry.Command{Kind: kind, TimeMs: change.First.Milliseconds(), Payload: epoch.Append(nil, kind)}
+	if e.store.Applied().Epoch != 0 {
+		e.witnessing.proposed.Store(epoch.ID)
+	}
 	ps := &e.proposals
 	ps.epoch = &newEpoch{epoch.ID, &proposal{done: make(chan decision, 1)}}
 	at, err := e.node.Propose(command.Append(nil))

@@ -17,6 +17,8 @@ import (
 
 var shippedBackups = version.Since(version.V2, "continuous backups in the archive")
 
+var earlyPieces = version.Since(version.V3, "backing up the first 30 s after all replicas restart")
+
 const (
 	shipChore    = "back up the log"
 	compactChore = "back up the snapshot"
@@ -74,7 +76,13 @@ func (e *engine) shipDuring(term uint64) error {
 		end()
 	})
 	writer, err := shipping.NewWriter(ctx, e.asShipper(term))
-	if err != nil {
+	early := errors.Is(err, store.ErrWatching) && e.mayShipEarly()
+	if early {
+		writer, err = shipping.NewEarlyWriter(ctx, e.asShipper(term))
+	}
+	if errors.Is(err, shipping.ErrEnded) {
+		return nil
+	} else if err != nil {
 		return unlessEnded(ctx, err)
 	}
 	e.shipment.writer.Store(writer)
@@ -86,13 +94,15 @@ func (e *engine) shipDuring(term uint64) error {
 		for next := time.Now(); sleep.Until(ctx, next) == nil && ctx.Err() == nil; {
 			began := time.Now()
 			err := work(ctx)
-			if errors.Is(err, shipping.ErrEnded) {
+			if errors.Is(err, shipping.ErrEnded) || errors.Is(err, store.ErrWatching) { // An epoch can begin in the middle of a term.
 				return
 			}
 			next = began.Add(max(every, c.done(unlessEnded(ctx, err))))
 		}
 	}
-	working.Go(func() { repeat(compactChore, shipEvery, writer.Compact) })
+	if !early {
+		working.Go(func() { repeat(compactChore, shipEvery, writer.Compact) })
+	}
 	var due time.Time
 	var shipped uint64
 	repeat(shipChore, shipPause, func(ctx context.Context) error {
@@ -105,6 +115,13 @@ func (e *engine) shipDuring(term uint64) error {
 		return writer.ShipLog(ctx)
 	})
 	return nil
+}
+
+// mayShipEarly reports whether this ledger may serve, and nothing shows it to be a clone.
+func (e *engine) mayShipEarly() bool {
+	applied := e.store.Applied()
+	record, _, err := e.store.ArchiveRecord()
+	return err == nil && record.ComparedIn == applied.Epoch && e.store.Original() && earlyPieces.On(applied.Version)
 }
 
 func unlessEnded(ctx context.Context, err error) error {

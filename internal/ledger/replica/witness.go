@@ -20,16 +20,26 @@ import (
 // If every node that knew of a verdict is put back or out of reach, only the backup in the archive can show the loss. Any such
 // rollback begins an epoch. So in each epoch the leader compares its log with the backup, and records the result in the ledger.
 //
-// Coordinators wait for that, but not for an archive that fails or takes over witnessPatience. The epoch then goes unjudged:
-// once it has served, it has verdicts of its own, and to go back to the backup would lose those.
-const witnessPatience = 3 * time.Second
+// Coordinators wait for that, however long the archive takes: an epoch that has served has verdicts of its own, and to go back to
+// the backup would lose those.
+const (
+	// witnessPatience is how long one request waits for the archive's word.
+	witnessPatience = 3 * time.Second
+	// compareTimeout bounds one try at the comparison.
+	compareTimeout = time.Minute
+)
+
+const unwitnessed = "it serves nobody until the archive has shown that the ledger was not rolled back, or it is started without --archive"
 
 var errBehindBackup = fmt.Errorf("%w, or is a clone: the archive's backup has verdicts or changes that it lacks. Bring back the newer disks, or restore "+
-	"the folder that `regioncheck backup fetch` makes. To give them up, see `regioncheck replica take-archive --accept-loss`, but never in a clone", rpc.ErrRolledBack)
+	"the folder that `regioncheck backup fetch` makes, which lacks any verdict that these disks have returned since. "+
+	"To give up the backup's, see `regioncheck replica take-archive --accept-loss`, but never in a clone", rpc.ErrRolledBack)
 
 // witnessing has the last epoch that reached each state.
 type witnessing struct {
-	// excused is one whose comparison has failed or is overdue, and cleared one that needs no more.
+	// proposed is one that this process began after another, and overdue one whose comparison has kept a request waiting.
+	proposed, overdue atomic.Uint64
+	// excused is one whose comparison has yet to be recorded, and cleared one that needs no more.
 	excused, cleared atomic.Uint64
 }
 
@@ -46,7 +56,7 @@ func (e *engine) behindBackup(record store.ArchiveRecord) bool {
 
 // awaitWitness returns nil once the backup is no reason to refuse a coordinator.
 func (e *engine) awaitWitness(c *call) error {
-	for !e.witnessed() {
+	for began := time.Now(); !e.witnessed(); {
 		status := e.currentStatus()
 		settled := e.store.Mark().Term == status.Term // Until its first command, a leader may yet end the epoch.
 		epoch := e.store.Applied().Epoch
@@ -63,9 +73,19 @@ func (e *engine) awaitWitness(c *call) error {
 			return nil
 		case !status.Leader || sleep.For(c.ctx, consensus.TickEvery) != nil || e.ctx.Err() != nil:
 			return elsewhere(consensus.ErrNotLeader)
+		case settled && time.Since(began) > witnessPatience:
+			e.witnessing.overdue.Store(epoch)
+			return fmt.Errorf("%w: %s", rpc.ErrElsewhere, unwitnessed)
 		}
 	}
 	return nil
+}
+
+// awaitsWitness reports whether the archive's silence is why this leader refuses coordinators.
+func (e *engine) awaitsWitness() bool {
+	epoch := e.store.Applied().Epoch
+	record, _, _ := e.store.ArchiveRecord() // After an error the epoch counts as not compared.
+	return epoch != 0 && e.witnessing.overdue.Load() == epoch && e.witnessing.excused.Load() != epoch && record.ComparedIn != epoch && !e.behindBackup(record)
 }
 
 func (e *engine) witnessLoop() {
@@ -88,15 +108,16 @@ func (e *engine) compareWithBackup() error {
 	if err != nil || record.ComparedIn == epoch {
 		return err
 	}
-	excuse := func() { e.witnessing.excused.Store(epoch) }
 	var claim pack.Claim
-	// An earlier release records no comparison, and may have served this epoch.
-	mayHaveServed := record.ComparedIn == 0 || e.witnessed() || e.witnessing.excused.Load() == epoch
+	// An earlier release records no comparison, and may have begun and served this epoch.
+	inherited := record.ComparedIn == 0 && e.witnessing.proposed.Load() != epoch
+	mayHaveServed := inherited || e.witnessed() || e.witnessing.excused.Load() == epoch
 	stopped := e.behindBackup(record)
-	if stopped {
-		claim, err = e.checkLoss(status.Term, claimTimeout)
-	} else if !mayHaveServed {
-		claim, err = e.checkLoss(status.Term, witnessPatience)
+	if record.ComparedIn == 0 && !mayHaveServed && !e.full() { // The next leader must not take the epoch for inherited.
+		return e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.ComparedIn = store.NoEpoch })
+	}
+	if stopped || !mayHaveServed {
+		claim, err = e.checkLoss(status.Term)
 	}
 	switch {
 	case errors.Is(err, store.ErrParted) && !stopped:
@@ -104,38 +125,24 @@ func (e *engine) compareWithBackup() error {
 		return e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.LackedIn = status.Term })
 	case stopped && (err != nil || claim.Turn <= 1): // An archive that nobody has taken over has only lost the evidence.
 		return errBehindBackup
-	case errors.Is(err, store.ErrBehind): // It has lost the lead.
+	case err != nil:
 		return err
 	}
-	excuse() // The record may have to wait, as on full disks.
-	if err != nil {
-		e.cfg.Log.Warn("serving without the archive's word that the ledger has not been rolled back", "error", err)
-	}
+	e.witnessing.excused.Store(epoch) // The record may have to wait, as on full disks.
 	return e.changeArchiveRecord(func(r *store.ArchiveRecord) {
 		r.ComparedIn = epoch
 		r.LackedIn = 0
 	})
 }
 
-// checkLoss returns within the given time, even if the archive's client does not.
-func (e *engine) checkLoss(term uint64, patience time.Duration) (pack.Claim, error) {
-	ctx, cancel := context.WithTimeout(e.ctx, patience)
+func (e *engine) checkLoss(term uint64) (pack.Claim, error) {
+	ctx, cancel := context.WithTimeout(e.ctx, compareTimeout)
 	defer cancel()
-	var claim pack.Claim
-	done := make(chan error, 1)
-	e.users.Go(func() {
-		var err error
-		if claim, err = pack.ReadClaim(ctx, e.cfg.Archive); err == nil {
-			err = e.asShipper(term).CheckLoss(ctx, claim)
-		}
-		done <- err
-	})
-	select {
-	case err := <-done:
+	claim, err := pack.ReadClaim(ctx, e.cfg.Archive)
+	if err != nil {
 		return claim, err
-	case <-ctx.Done():
-		return pack.Claim{}, ctx.Err()
 	}
+	return claim, e.asShipper(term).CheckLoss(ctx, claim)
 }
 
 // hearBackup comes before a force. It commits what the backup shows to be committed, and says how far each of the two goes.

@@ -25,16 +25,11 @@ func ReadEnd(ctx context.Context, archive pack.Archive) (End, error) {
 	}
 	end := End{History: r.History()}
 	for _, o := range r.listed {
-		if o.compare(r.base.series) == 0 && !o.onlyKeepsTime() {
+		if o.compare(r.base.series) == 0 && !o.onlyUpkeep() {
 			end.Index = max(end.Index, o.last)
 		}
 	}
 	return end, nil
-}
-
-// onlyKeepsTime reports whether the object is a piece of the empty commands that an idle ledger commits.
-func (o object) onlyKeepsTime() bool {
-	return o.kind == kindPiece && o.bytes <= (o.last-o.after)*(perEntry+entry.HeaderSize)
 }
 
 // LastTurn returns the last turn of the claim in which anything was backed up, or 0.

@@ -74,7 +74,9 @@ func (w *Writer) readPiece(after, last uint64) (piece object, frames []byte, _ e
 	} else if err != nil {
 		return piece, nil, err
 	}
+	entries, upkeep := firstPiece(entries)
 	piece = w.newObject(kindPiece, after, after+uint64(len(entries)))
+	piece.file = w.pieceFile
 	piece.rev = w.series.stamp(entries[len(entries)-1])
 	for _, e := range entries {
 		piece.bytes += uint64(len(e.GetData())) + perEntry
@@ -83,6 +85,7 @@ func (w *Writer) readPiece(after, last uint64) (piece object, frames []byte, _ e
 	for _, e := range entries {
 		frames = disklog.AppendFrame(frames, e, e.GetIndex())
 	}
+	piece.bytes = piece.namedBytes(upkeep)
 	return piece, frames, nil
 }
 

@@ -43,9 +43,9 @@ type object struct {
 	term uint64
 	// A piece has the entries after one index and up to another. Both are the snapshot's for the other kinds.
 	after, last uint64
-	// bytes is a piece's size. rev is a snapshot's revision of the catalog, or the stamp of a piece's last entry.
+	// bytes is a piece's size, as namedBytes gives it. rev is a snapshot's revision of the catalog, or the stamp of a piece's last entry.
 	bytes, rev uint64
-	// file is the name that rows have in a data folder.
+	// file is the name that rows have in a data folder, or an earlyFile.
 	file string
 }
 

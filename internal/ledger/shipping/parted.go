@@ -34,7 +34,7 @@ func (s series) termOf(elections uint64) uint64 { return s.history.FirstTerm() -
 // CheckLog returns store.ErrParted if what was backed up under the claim has entries that the leader's log lacks.
 func (l Leader) CheckLog(ctx context.Context, claim pack.Claim) error {
 	claimed := series{turn: max(claim.Turn, 1), history: claim.History}
-	return l.checkShipped(ctx, func(o object) bool { return o.compare(claimed) == 0 })
+	return l.checkShipped(ctx, func(o object) bool { return o.compare(claimed) == 0 && (o.file == "" || !o.onlyUpkeep()) })
 }
 
 // checkShipped returns store.ErrParted if an object that counts ends with an entry which the leader's log lacks.

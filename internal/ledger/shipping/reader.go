@@ -87,7 +87,7 @@ func (r *Reader) list(ctx context.Context) error {
 		return fmt.Errorf("list the backup: %w", err)
 	}
 	r.listed = parseAll(names)
-	return nil
+	return r.listed.admitEarly(ctx, r.archive)
 }
 
 // Snapshot returns the base, whose rows are read on demand. It is nil if the log is whole.

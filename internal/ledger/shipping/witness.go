@@ -17,7 +17,7 @@ import (
 func (l Leader) CheckLoss(ctx context.Context, claim pack.Claim) error {
 	own := entry.HistoryOf(l.Term)
 	return l.checkShipped(ctx, func(o object) bool {
-		return o.turn >= claim.Turn && (o.history == own || o.history.Replaces(own)) && !o.onlyKeepsTime()
+		return o.turn >= claim.Turn && (o.history == own || o.history.Replaces(own)) && !o.onlyUpkeep()
 	})
 }
 

@@ -70,6 +70,8 @@ type Writer struct {
 	leader Leader
 	series series
 	key    []byte
+	// pieceFile is set if its pieces are early ones.
+	pieceFile string
 	// began is the last entry that was applied when the writer was made, and keyRev a revision that has its key.
 	began, keyRev uint64
 	// shippingAfter is where the pieces that ShipLog is putting begin, and otherwise idle.

@@ -32,6 +32,9 @@ type ArchiveRecord struct {
 	Watch HolderWatch `json:"watch,omitzero"`
 }
 
+// NoEpoch is the ComparedIn of a ledger whose first comparison is due. The id of an epoch is odd.
+const NoEpoch = 2
+
 // A HolderWatch says when a holder was first seen, in the time of an epoch.
 type HolderWatch struct {
 	Holder  pack.Holder `json:"holder"`

@@ -318,7 +318,7 @@ func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
 			return err
 		}
 		// The file is damaged, or the search index or a restart holds up the purge of a peer's copy. That copy will do, and a pass purges it.
-		switch unusable := j.packs.UseArchived(ctx, info, func(r *pack.Reader) error { return r.Check(ctx) }); {
+		switch unusable := j.packs.CheckSuccessor(ctx, info); {
 		case unusable == nil:
 			return j.giveUpFile(info)
 		case badFile:

@@ -1,5 +1,3 @@
-//go:build known
-
 package store
 
 import (
@@ -7,12 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 )
 
-func TestKnownAPackThatACloneArchivedRedactedReplacesNoWholeFile(t *testing.T) {
+func TestAPackThatACloneArchivedRedactedReplacesNoWholeFile(t *testing.T) {
 	l := newIndexed(t)
 	l.fill(1)
 	l.commit(saves(l.Applied().TimeMs + 10))
@@ -24,5 +21,5 @@ func TestKnownAPackThatACloneArchivedRedactedReplacesNoWholeFile(t *testing.T) {
 	require.NoError(t, l.settle())
 	page, err := l.Read(entry.Query{Tenant: "north", Subject: "bettor 0.", Limit: 10})
 	require.NoError(t, err)
-	knowntest.Fails(t, "clone-of-stopped-ledger", func(t require.TestingT) { require.Len(t, page.Saved, 2) })
+	require.Len(t, page.Saved, 2)
 }
