@@ -73,3 +73,4 @@ see [refusals](bugs/refusals-excuse-stopped-servers.md) and [load balancers](bug
 The model could not find these, because it is handed its excuses. `TestStatementsAndFeedsTellWhatAgentsDidUnderRandomFaults` in `internal/node` runs real nodes and agents in two towns, in fake time,
 and holds statements and feeds to the audit log and to what each agent did. It has no WebSockets, proxies, edits or faults of replicas.
 It runs only with `-statement-seeds N`.
+Seeds 0 to 59 each passed once, all on one core. It stays out of CI, since a seed fixes neither the agents' pauses nor the slots' moments.

@@ -21,6 +21,9 @@ and that a balancer which came back for a second ended the excuse. `TestAnEntran
 
 **Why the rest cannot be fixed.** If the balancer answers the coordinators and no agent gets through, the service receives just what it does when the agents are stopped. An agent's later word is the host's.
 
+A second developer (a model) tried to break that. It holds for a failure that shows only from outside, unless the verifiers call the balancer too, and a firewall can still let those through. It holds for a name that the operator has not given, which a host could own.
+It does not cover a tenant whose other agents arrive by another address: the coordinators then see the balancer fail, and forget it. To mend that, each server's last entrance would have to be saved. That is left to try.
+
 | Not built | Why not |
 |---|---|
 | Excuse the time in which all of a tenant's agents are silent | A host could stop them all |

@@ -8,4 +8,6 @@ Always allowing that would let a host keep a proof of a small file at hand for e
 **A cut of UDP under 1.5 s.** Probes that the verifier's network loses and probes that a host leaves unanswered give the same report. Only the coordinators' own pings tell them apart, and some cut is always shorter than the time between those.
 So no fix is complete. The score allows for 13% of slots being slow at random. `TestKnownACutOfUDPThatNoPingMeetsMakesASlotSlow` is expected to fail.
 
+A second developer (a model) tried to break that. Not counting lost probes would let a host drop those whose blocks are far away. Excusing a slot when other servers lost probes at that moment would let a host with two servers earn the excuse. The argument stands.
+
 **A new border before cluster version 2** costs a slot, since coordinators of 0.5.1 cannot serve earlier terms. It ends with `upgrade finish`.

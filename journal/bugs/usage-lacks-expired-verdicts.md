@@ -12,3 +12,6 @@ A period that such verdicts touch, or that the clocks were set across, is not `c
 **Cost.** An older client asks again for as long as `complete` is false. So a request without `doubts=true` gets `conflict` for such a period.
 
 **Test.** `TestUsageThatLacksExpiredVerdictsIsNotComplete` and the others in `internal/worker/usage`, and `TestNoVerdictExpiresBeforeItIsCounted`.
+
+**Open.** If every clock is ahead when all replicas start, usage has no doubt until the clocks are put right. Until then the ledger holds just what it would after a stop of that length.
+To doubt every stop across midnight would deny whole bills for good. `TestKnownUsageIsCompleteWhileAllClocksAreAhead` is expected to fail.

@@ -32,3 +32,15 @@ func TestKnownNoTimeIsCountedUntilTheDateHasCaughtUp(t *testing.T) {
 	later := r.stated("", fromMs)
 	knowntest.Fails(t, "clock-step-before-finish-blinds-fleet", func(t require.TestingT) { require.NotEmpty(t, later.Incidents) })
 }
+
+func TestKnownNoStoppedServerIsFlaggedUntilTheUpgradeIsFinished(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	r.enrol("a")
+	r.rounds(1, map[string]attempt{"a": honest}, 0)
+	r.setClocksBeforeVersion2(72 * time.Hour)
+	r.state("a")
+	r.setClocksBeforeVersion2(-72 * time.Hour)
+	r.serve(5 * interval)
+	standing := r.state("a")
+	knowntest.Fails(t, "clock-step-before-finish-blinds-fleet", func(t require.TestingT) { require.Equal(t, "silent stopped", standing) })
+}

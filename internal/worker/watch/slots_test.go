@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -92,6 +93,33 @@ func TestAHostCannotExcuseASlotByOverloadingTheService(t *testing.T) {
 	slot(false)
 	slot(true)
 	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
+}
+
+// One slot in four is the most that the score lets any server miss.
+func TestAHostThatWithholdsOneSlotInFourGainsNothingByARefusal(t *testing.T) {
+	var scores [2][]int
+	for refused := range scores {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("db")
+		r.setData("db", commitment(1).String())
+		r.untilSlotEnds(false)
+		for i := range 4*flagPoints + 1 {
+			r.untilSlotEnds(true)
+			if i%4 != 3 {
+				r.check("db", r.slot(0))
+			} else if refused == 1 {
+				require.ErrorContains(t, r.refusedElsewhere("db", api.RetryLater(api.CodeOverloaded, time.Second, "full")), "full")
+			}
+			r.untilSlotEnds(false)
+			require.NoError(t, r.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
+				scores[refused] = append(scores[refused], f.peek(f.latest["db"]).Score.Points)
+				return nil
+			}))
+		}
+		assert.EqualValues(t, flagPoints, r.stated("", fromMs).Servers[0].Sampling.Missed)
+	}
+	assert.Equal(t, scores[0], scores[1])
 }
 
 func TestALongOverloadFlagsNoServerWithData(t *testing.T) {
