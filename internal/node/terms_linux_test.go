@@ -92,3 +92,18 @@ func TestAChangeWaitsOutALeaseOnlyIfItMust(t *testing.T) {
 		require.InDelta(t, 5.5, took("tenants", "set", tenant, "--fresh-seconds", "30").Seconds(), 0.5)
 	})
 }
+
+func TestOnceARevocationIsAnsweredNoCoordinatorTakesTheAPIKey(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 2, 5)
+		key := decoded[api.APIKey](c, "api-keys", "create", "--tenant", tenant, "--scope", "check")
+		c.tenantKey = key.Secret
+		ask := c.asker(2)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, ask())
+		c.cutBetween("c2", "l1")
+		c.must("api-keys", "revoke", key.ID, "--url", c.URLs[0])
+		require.ErrorContains(t, ask(), "cannot reach the ledger")
+		simtest.Current().Shape(nil)
+	})
+}

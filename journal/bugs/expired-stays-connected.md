@@ -9,6 +9,10 @@ The revocation of such a certificate would not end them either, since it is pass
 
 **Fix.** A connection whose certificate had expired by the wall clock at the handshake is closed once it has by the ledger's date too.
 
-**What is left.** The peer is admitted until that first check-in. Connections to a coordinator's HTTPS port are not judged again, and serve check-ins and health.
+Any open connection, also to a coordinator's HTTPS port, now ends once its certificate has expired by every date that the node has heard, each carried forward by the monotonic clock. So a step of the clocks cuts none.
 
-**Test.** `TestAnExpiredCertificateThatAnOldDateLetInIsCutOffByTheNewDate`.
+**Cost.** A connection that was made before a renewal, and has lasted six months more, is made again once.
+
+**What is left.** The peer is admitted until that first check-in. Before it, a node cannot tell a long stop from a clock that is ahead, and to refuse its peers for a wrong clock would keep a restarted ledger down.
+
+**Tests.** `TestAnExpiredCertificateThatAnOldDateLetInIsCutOffByTheNewDate` and `TestAnOpenConnectionEndsWithItsCertificate`. `TestKnownAnExpiredCertificateWorksUntilTheFirstCheckIn` shows what is left.

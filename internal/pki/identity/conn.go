@@ -29,9 +29,9 @@ type Peer struct {
 	Fingerprint string
 
 	authority *x509.Certificate // that vouched for it
-	// ends is when its certificate expires, and shown when it showed that. They are set until a date that the node has
-	// heard proves that it came in time.
-	ends, shown time.Time
+	ends      time.Time         // when its certificate expires
+	// shown is when it showed that. It is set until a date that the node has heard proves that it came in time.
+	shown time.Time
 }
 
 func peerFrom(cert *x509.Certificate) (Peer, error) {
@@ -66,6 +66,7 @@ func PeerOfState(state *tls.ConnectionState) (Peer, error) {
 	chain := state.VerifiedChains[0]
 	peer, err := peerFrom(chain[0])
 	peer.authority = chain[len(chain)-1]
+	peer.ends = chain[0].NotAfter
 	return peer, err
 }
 
@@ -167,9 +168,10 @@ func (id *Identity) CheckingPeers(next http.Handler) http.Handler {
 	})
 }
 
-// stillAdmits judges again a peer that only an old date or a slow clock let in. If its certificate was revoked, no list says so any more.
+// stillAdmits refuses a peer whose certificate has since expired, or that only an old date or a slow clock let in.
+// If such a certificate was revoked, no list says so any more.
 func (id *Identity) stillAdmits(peer Peer) bool {
-	if !peer.ends.IsZero() && id.now().Add(-time.Since(peer.shown)).After(peer.ends) {
+	if id.surelyPast(peer.ends) || !peer.shown.IsZero() && id.now().Add(-time.Since(peer.shown)).After(peer.ends) {
 		return false
 	}
 	return !id.isRevoked(peer.Fingerprint) && slices.ContainsFunc(id.Trusted(), peer.authority.Equal)
@@ -197,7 +199,7 @@ func (id *Identity) mutualTLS(allow []Role, admitted func(Peer)) *tls.Config {
 			case id.isRevoked(peer.Fingerprint):
 				return fmt.Errorf("the certificate of %s %s is revoked", peer.Role, peer.Name)
 			}
-			peer.ends, peer.shown = state.VerifiedChains[0][0].NotAfter, time.Now()
+			peer.shown = time.Now()
 			admitted(peer)
 			return nil
 		},
@@ -226,7 +228,7 @@ func (c *watchedConn) watch(peer Peer) {
 			_ = c.Close()
 		default:
 			if dated {
-				peer.ends = time.Time{}
+				peer.shown = time.Time{}
 			}
 			c.watch(peer)
 		}

@@ -30,7 +30,21 @@ func (id *Identity) KnowDate(date time.Time) {
 // HearDate is KnowDate for a date that a coordinator has just given. For a while, a wall clock that is behind then admits no
 // certificate that has expired, whose revocation may no longer be passed on.
 func (id *Identity) HearDate(date time.Time) {
-	id.date.Store(&knownDate{date: date, toldAt: time.Now(), heard: true})
+	heard := &knownDate{date: date, toldAt: time.Now(), heard: true}
+	id.date.Store(heard)
+	if date.Before(id.Certificate().NotBefore) { // It cannot be right, and would keep every connection open for good.
+		return
+	}
+	if earliest := id.earliestHeard.Load(); earliest == nil || date.Before(earliest.current()) {
+		id.earliestHeard.Store(heard)
+	}
+}
+
+// surelyPast reports whether a time has passed by every date that the node has heard, so that no step of the clocks makes it so.
+// Like each of those dates, it lapses.
+func (id *Identity) surelyPast(t time.Time) bool {
+	earliest := id.earliestHeard.Load()
+	return earliest != nil && id.date.Load().fresh() && earliest.current().After(t)
 }
 
 // now is the time by which peers' certificates are judged.

@@ -3,12 +3,16 @@ package identity
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -133,5 +137,27 @@ func TestAWrongDateThatANodeHearsCutsNoConnectionAndLapses(t *testing.T) {
 		time.Sleep(heardFor)
 		require.False(t, conn.closed.Load())
 		require.NoError(t, meetItself(id))
+	})
+}
+
+func TestAnOpenConnectionEndsWithItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := newReplica(t)
+		isNode := func() (known bool) {
+			r := &http.Request{TLS: &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{id.Certificate(), id.Trusted()[0]}}}}
+			id.CheckingPeers(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { known = r.TLS != nil })).ServeHTTP(httptest.NewRecorder(), r)
+			return known
+		}
+		time.Sleep(CertificateLife - time.Minute)
+		conn := acceptItself(t, id)
+		id.HearDate(time.Now())
+		time.Sleep(30 * time.Second)
+		require.False(t, conn.closed.Load())
+		require.True(t, isNode())
+
+		id.HearDate(time.Now())
+		time.Sleep(40 * time.Second)
+		assert.True(t, conn.closed.Load())
+		assert.False(t, isNode())
 	})
 }

@@ -67,6 +67,8 @@ type Identity struct {
 	// revoked is what the coordinators have told the node, and revokedInLedger what a replica has read in its own copy.
 	revoked, revokedInLedger atomic.Pointer[func(fingerprint string) bool]
 	date                     atomic.Pointer[knownDate]
+	// earliestHeard is the date, of all that it has heard, that makes it earliest now.
+	earliestHeard atomic.Pointer[knownDate]
 }
 
 // credentials is never changed once it is published.
