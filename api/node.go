@@ -47,6 +47,8 @@ type Node struct {
 	// Authority is the id of the key that issued the certificate that it uses.
 	Authority          string    `json:"authority"`
 	CertificateExpires time.Time `json:"certificate_expires"`
+	// Fingerprint is that certificate's SHA-256, in hex.
+	Fingerprint string `json:"fingerprint,omitzero"`
 	// Rotating says that it has yet to replace keys that it was told to.
 	Rotating bool `json:"rotating"`
 	// JoinKey is the public key that it traded its join token with, if it had one.

@@ -3126,6 +3126,7 @@ components:
         country: {type: string, pattern: '^[A-Z]{2}$', description: 'Where a verifier is, as in ISO 3166-1. One with none serves no tenant that has countries.'}
         authority: {type: string, description: The id of the key that issued the certificate that it uses.}
         certificate_expires: {type: string, format: date-time}
+        fingerprint: {type: string, description: "That certificate's SHA-256, in hex."}
         rotating: {type: boolean, description: Says that it has yet to replace keys that it was told to.}
         join_key: {type: string, description: 'The public key that it traded its join token with, if it had one.'}
         version: {type: string, description: 'Its release, if it has checked in lately.'}

@@ -18,7 +18,7 @@ import (
 func (a *app) nodesCommand() *cobra.Command {
 	return parent("nodes", "List nodes, rotate their own keys, and replace their machines",
 		a.nodesListCommand(), a.nodesWaitCommand(), a.nodesRotateCommand(), a.replaceCommand("", "nodes replace den-1"), a.nodesTokensCommand(), a.nodesRevokeTokenCommand(),
-		nodesCopyCommand())
+		nodesCopyCommand(), a.nodesFingerprintCommand(), a.nodesVerifyCommand())
 }
 
 func (a *app) nodesListCommand() *cobra.Command {

@@ -11,11 +11,17 @@ We did not revoke all others at each renewal: a request that a stalled coordinat
 
 On a cluster, with a forged certificate in a verifier's entry, both machines renewed and then one was refused. In two runs of two that was the real node, which logged it.
 
-**What is left.** The entry cannot say which machine is the operator's. If the thief's can still reach a coordinator and is the quicker, it keeps the name and the real node is locked out. The runbook looks for that.
+**The thief could still be the one that keeps the name.** It has the authority's key and writes the catalog, so it can leave any entry that an honest `nodes replace` or renewal would. No rule in the cluster can tell the two apart.
+The runbook told the operator to look for a node that could not check in. That is not enough: a node may be switched off, or be checking in with the thief, and every command still succeeded.
 
-No rule in the cluster can do better. The thief has the authority's key and writes the catalog, so it can leave any entry that an honest `nodes replace` or renewal would. After an honest one the old machine must be locked out, and every node reads the same bytes in both cases.
-Revoking both lines of a forked entry would not help, since the thief would then replace the entry. Only the operator knows which machine is theirs, or a key that no coordinator holds, which every join would then need.
+The first argument ended there, and held that nothing could be done. Another developer (a model) pointed out that the operator can tell, and only lacked a way to say so.
+`nodes fingerprint` now prints the certificate that each of the operator's own machines holds, and `nodes verify` fails unless every entry uses one of those and the old authority is revoked. The runbook does not go on until it passes.
+By then the rule above has revoked every other line of certificates.
+
+**What it rests on.** The thief can no longer reach the replicas, which is the runbook's first step, and has no hold on the operator's other machines.
+
+**Wrong guess.** That the cluster could hold up the revocation while a refused machine knocks in a node's name. The thief could then knock in any name, and keep its stolen authority trusted.
 
 **Cost.** 74 bytes for each certificate on record.
 
-**Tests.** `TestOnlyOneMachineFollowsARotationOfTheAuthorityInANodesName` and `TestALateCheckInWithAnOldCertificateEndsNoNewerOne`.
+**Tests.** `TestTheRunbookForATheftDoesNotEndWhileAThiefHasANodesName`, `TestOnlyOneMachineFollowsARotationOfTheAuthorityInANodesName` and `TestALateCheckInWithAnOldCertificateEndsNoNewerOne`.

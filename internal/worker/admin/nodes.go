@@ -29,7 +29,7 @@ func (s *service) nodes(r *web.Request) (any, error) {
 	for _, node := range enrol.Nodes.All(snapshot, "") {
 		nodes = append(nodes, api.Node{
 			NodeSpec: node.Spec, Authority: node.InUse.Authority, CertificateExpires: node.InUse.Expires, Rotating: node.Rotating(),
-			JoinKey: node.JoinKey, Version: releaseOf(heard, node.Spec.Name),
+			Fingerprint: node.InUse.Fingerprint, JoinKey: node.JoinKey, Version: releaseOf(heard, node.Spec.Name),
 		})
 	}
 	return nodes, nil
