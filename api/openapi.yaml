@@ -379,7 +379,7 @@ paths:
       tags: [audit]
       summary: What is new since a cursor
       description: >-
-        The claims of the verdicts of the API key's regions, and the tenant's erasures. Store a page, and then its cursor.
+        The claims of the verdicts of the API key's regions, and the erasures that may concern them. Store a page, and then its cursor.
         It is compressed if Accept-Encoding has gzip.
       security: [{apiKey: [feed]}]
       parameters:

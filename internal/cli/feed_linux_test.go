@@ -78,6 +78,11 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	require.NoError(t, err)
 	assert.Regexp(t, `^\{.*"sub":"ann".*\n\{.*"sub":"cy".*\n$`, string(copied), "a page that was not taken comes again")
 
+	_, err = book.Erase(ctx, "bob")
+	require.NoError(t, err)
+	assert.Empty(t, run(secret, 0, "audit feed --cursor at"), "the erasure of another region's subject")
+	assert.Contains(t, run(run(lab.AdminKey, 0, create+" --scope feed"), 0, "audit feed --cursor all"), `{"erasure":`)
+
 	_, err = book.Erase(ctx, "ann")
 	require.NoError(t, err)
 	assert.Regexp(t, `^\{"erasure":.*"subject_ref":"`+ann.SubjectRef+`","up_to":3,.*$`, run(secret, 0, "audit feed --cursor at"))

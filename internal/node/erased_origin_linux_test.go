@@ -69,13 +69,7 @@ func TestAnErasedVerdictIsNoOriginOfTravelAfterARestore(t *testing.T) {
 		_, lost := c.confirm()
 		erase(erasedBefore)
 
-		c.stopAll()
-		require.NoError(t, os.RemoveAll(c.data("l1")))
-		c.restoreWithout()
-		for _, name := range []string{"l1", "c1", "v1", "v2", "v3", "v4", "v5"} {
-			c.run(name)
-		}
-		time.Sleep(time.Minute)
+		c.restartRestoredWithout()
 		erase(lost)
 
 		travelFrom := func(previous *api.Verdict) *api.Travel {
@@ -87,4 +81,15 @@ func TestAnErasedVerdictIsNoOriginOfTravelAfterARestore(t *testing.T) {
 		assert.Nil(t, travelFrom(lost), "the restore lost the verdict")
 		assert.NotNil(t, travelFrom(kept))
 	})
+}
+
+// restartRestoredWithout takes a cluster of one replica, one coordinator and five verifiers through restoreWithout.
+func (c *cluster) restartRestoredWithout(lists ...string) {
+	c.stopAll()
+	require.NoError(c.t, os.RemoveAll(c.data("l1")))
+	c.restoreWithout(lists...)
+	for _, name := range []string{"l1", "c1", "v1", "v2", "v3", "v4", "v5"} {
+		c.run(name)
+	}
+	time.Sleep(time.Minute)
 }

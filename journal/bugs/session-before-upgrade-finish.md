@@ -10,4 +10,6 @@
 
 **Cost.** One refused ask for each check at version 1.
 
+**Coordinators of 0.5.1** cannot serve a session. That breaks no upgrade: sessions came with 0.6.0, so nothing that works with 0.5.1 uses one. To repeat an ask without `previous` after any `bad_request` would turn a mistake in an ask into unchecked travel.
+
 **Test.** The last case of `api/session-cases.json`.

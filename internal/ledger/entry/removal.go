@@ -53,6 +53,10 @@ type Removal struct {
 	Verdicts uint64 `json:"verdicts,omitzero"`
 	Kept     uint64 `json:"kept,omitzero"`
 	Counted  bool   `json:"counted,omitzero"`
+	// Placed says that every verdict which an erasure redacts is of one of Regions, and that it covers none which is lost or expired.
+	Placed bool `json:"placed,omitzero"`
+	// Regions has their ids, each followed by a comma.
+	Regions string `json:"regions,omitzero"`
 
 	// Rev is the catalog's revision that made it.
 	Rev uint64 `json:"-"`
@@ -70,6 +74,14 @@ func (r *Removal) Expiry() bool { return r.Subject == [32]byte{} }
 func (r *Removal) Covers(seq uint64, timeMs int64) bool {
 	return seq <= r.UpTo || seq <= r.LostUpTo && timeMs < r.KeptFromMs
 }
+
+// MayConcern reports whether an erasure may redact a verdict of any of those regions.
+func (r *Removal) MayConcern(regions []string) bool {
+	return !r.Placed || slices.ContainsFunc(regions, r.HasRegion)
+}
+
+// HasRegion reports whether Regions has that id.
+func (r *Removal) HasRegion(id string) bool { return strings.Contains(","+r.Regions, ","+id+",") }
 
 // CoversUnnumbered is Covers for a verdict that has no number, and was proposed before the removal was applied.
 // An expiry of 0.4.0 has no cut-off, and takes them with the first verdict that was saved after the recovery.

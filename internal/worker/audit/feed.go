@@ -91,7 +91,11 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 	if err != nil {
 		return err
 	}
-	if len(removals) > 0 {
+	moreRemovals := len(removals) >= query.Limit
+	if regions := r.Key.Regions; len(regions) > 0 {
+		removals = slices.DeleteFunc(removals, func(removed *ledger.Removal) bool { return !removed.MayConcern(regions) })
+	}
+	if len(removals) > 0 || moreRemovals {
 		query.Wait = 0
 	}
 	cursor.rev = rev
@@ -103,7 +107,7 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 		api.FeedPage
 		Verdicts []jsontext.Value `json:"verdicts"`
 	}{
-		api.FeedPage{Erasures: refs.erasures(removals), Cursor: cursor.String(), More: saved.More || len(removals) >= query.Limit},
+		api.FeedPage{Erasures: refs.erasures(removals), Cursor: cursor.String(), More: saved.More || moreRemovals},
 		make([]jsontext.Value, len(saved.Saved)),
 	}
 	if err := parallel.Try(pageCores, saved.Saved, func(i int, saved *ledger.Saved) error {

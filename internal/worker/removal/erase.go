@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -16,6 +17,7 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/record"
 )
 
 const (
@@ -153,6 +155,7 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 	}
 	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()
+	placed := head.Floor == 0 && head.Expired == 0
 	for query := (ledger.Query{Tenant: tenant, Subject: subject, After: head.Seq + 1}); !erasure.Counted; {
 		page, err := s.Ledger.Latest(ctx, query)
 		if err != nil {
@@ -161,21 +164,39 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 		for _, v := range page.Saved {
 			if erasure.Covers(v.Seq, v.TimeMs) {
 				erasure.Verdicts++
+				placed = placed && addRegion(&erasure, v)
 			} else {
 				erasure.Kept++
 			}
 		}
 		query.After, erasure.Counted = page.Next, !page.More
 	}
+	erasure.Placed = placed && erasure.Counted
 	return erasure, nil
 }
 
-var namedHistories = version.Since(version.V2, "removals that name their history")
+// addRegion notes a verdict's region in its erasure, and reports whether it could.
+func addRegion(erasure *ledger.Removal, v ledger.Saved) bool {
+	rec, err := record.Decode(v.Body)
+	if err == nil && !erasure.HasRegion(rec.Challenge.Region) {
+		erasure.Regions += rec.Challenge.Region + ","
+	}
+	return err == nil && strings.Count(erasure.Regions, ",") <= api.MaxRegions
+}
+
+var (
+	namedHistories = version.Since(version.V2, "removals that name their history")
+	placedErasures = version.Since(version.V3, "erasures that reach only their regions' feeds")
+)
 
 // put makes a removal, with only the fields that the cluster version has.
 func put(tx *catalog.Tx, r *ledger.Removal) {
 	if !namedHistories.On(tx.Version()) {
 		r.MadeIn = 0
+	}
+	if !r.Placed || !placedErasures.On(tx.Version()) {
+		r.Placed = false
+		r.Regions = ""
 	}
 	removals.Put(tx, r.Name(), *r)
 }

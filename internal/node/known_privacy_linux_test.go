@@ -1,0 +1,90 @@
+//go:build known
+
+package node_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/removal"
+)
+
+func TestKnownARestoreWithNoListUndoesErasuresAndRevocations(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		_, verdict := c.confirm()
+		key := decoded[api.APIKey](c, "api-keys", "create", "--tenant", tenant, "--scope", "audit")
+		c.must("backup", c.tape(), "--credentials", c.Credentials("l1"))
+		c.doing("audit erase --yes --subject " + verdict.Subject + ofTenant)()
+		c.must("api-keys", "revoke", key.ID)
+		c.restartRestoredWithout("l1", "c1")
+
+		log := c.must("audit", "--json", "--tenant", tenant)
+		knowntest.Fails(t, "no-list-survives", func(t require.TestingT) { require.NotContains(t, log, verdict.Subject) })
+		code, _, _ := c.command("audit", "--api-key", key.Secret)
+		knowntest.Fails(t, "no-list-survives", func(t require.TestingT) { require.NotZero(t, code) })
+	})
+}
+
+func TestKnownAfterARestoreAFeedHasOtherRegionsErasures(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		_, verdict := c.confirm()
+		c.must("region", "upload", "other", c.file(`{"type":"Polygon","coordinates":[[[0,0],[20,0],[20,20],[0,20],[0,0]]]}`))
+		key := c.must("api-keys", "create", "--tenant", tenant, "--scope", "feed", "--region", "other")
+		c.must("backup", c.tape(), "--credentials", c.Credentials("l1"))
+		c.restartRestoredWithout()
+		c.doing("audit erase --yes --subject " + verdict.Subject + ofTenant)()
+
+		page, err := c.client(key).Feed(t.Context(), api.FeedQuery{})
+		require.NoError(t, err)
+		knowntest.Fails(t, "feed-other-regions-erasures", func(t require.TestingT) { require.Empty(t, page.Erasures) })
+	})
+}
+
+func TestKnownAnErasedNameCanBeGuessed(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		_, verdict := c.confirm()
+		c.doing("audit erase --yes --subject " + verdict.Subject + ofTenant)()
+		time.Sleep(time.Minute)
+
+		upTo, err := removal.ErasedUpTo(t.Context(), catalog.New(c.replicas()), tenant)
+		require.NoError(t, err)
+		knowntest.Fails(t, "traces-outlive-erasure", func(t require.TestingT) { require.Equal(t, upTo("never checked"), upTo(verdict.Subject)) })
+	})
+}
+
+func TestKnownAHoldsLabelOutlivesTheErasure(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		hold := decoded[api.Hold](c, "audit", "holds", "add", "--subject", "ann", "--label", "Ann's lawsuit", "--tenant", tenant)
+		c.must("audit", "holds", "remove", hold.ID, "--tenant", tenant)
+		c.doing("audit erase --yes --subject ann" + ofTenant)()
+
+		changes := c.must("audit", "changes", "--json", "--tenant", tenant)
+		knowntest.Fails(t, "traces-outlive-erasure", func(t require.TestingT) { require.NotContains(t, changes, "lawsuit") })
+	})
+}
+
+func TestKnownACutOffConsoleTakesARevokedAPIKey(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 2, 5)
+		key := decoded[api.APIKey](c, "api-keys", "create", "--scope", "monitor")
+		time.Sleep(10 * time.Second)
+		c.cutBetween("c2", "l1")
+		c.must("api-keys", "revoke", key.ID, "--url", c.URLs[0])
+
+		c.URLs = c.URLs[1:]
+		err := c.client(key.Secret).Do(t.Context(), http.MethodGet, "/v1/console/key", nil, nil)
+		simtest.Current().Shape(nil)
+		knowntest.Fails(t, "revoked-where-unheard", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
