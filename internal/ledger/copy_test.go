@@ -74,7 +74,7 @@ func TestADataFolderThatLacksOnlyTheLastWriteGetsItBack(t *testing.T) {
 
 func TestNoCopyOutlivesAnErasure(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 3)
+		cluster := ledgertest.StartAt(t, 3, version.V2)
 		c := cluster.Client()
 		for range 2 { // one for each slot
 			save(t, c, proposal(c, "north", forgotten))
@@ -91,7 +91,8 @@ func TestNotesCarryNoCopyUntilTheUpgradeIsFinished(t *testing.T) {
 		c := cluster.Client()
 		save(t, c, proposal(c, "north", forgotten))
 		require.Zero(t, notesWithTheName(t, cluster))
-		cluster.Finish()
+		_, err := c.RaiseVersion(patient(t), version.V2)
+		require.NoError(t, err)
 		save(t, c, proposal(c, "north", forgotten))
 		require.Equal(t, 3, notesWithTheName(t, cluster))
 	})

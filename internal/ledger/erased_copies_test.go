@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
@@ -16,11 +17,27 @@ import (
 
 func TestAStoppedReplicasCredentialsFolderHoldsNoVerdict(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 1)
+		cluster := ledgertest.StartAt(t, 1, version.V2)
 		save(t, cluster.Client(), proposal(cluster.Client(), "north", forgotten))
 		require.Equal(t, 1, notesWithTheName(t, cluster))
 		cluster.Nodes[0].Stop()
 		require.Zero(t, notesWithTheName(t, cluster))
+	})
+}
+
+func TestNothingOpensACopiedCredentialsFolderAfterAnErasure(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 1)
+		n := cluster.Nodes[0]
+		save(t, cluster.Client(), proposal(cluster.Client(), "north", forgotten))
+		require.Zero(t, notesWithTheName(t, cluster))
+		key, err := disklog.ReadFile(n.Disk, ledgertest.Dir+"/copy-key")
+		require.NoError(t, err)
+
+		remove(t, cluster.Client(), forgotten)
+		n.Kill()
+		require.Empty(t, packtest.Stored{}.AddFolder(t, n.Disk, "/").Holding(key))
+		require.Empty(t, packtest.Stored{}.AddFolder(t, n.Credentials, "/").Holding(key))
 	})
 }
 

@@ -10,6 +10,11 @@
 
 **Cost.** That ends the way back to a release before 0.5.0.
 
-**What is left.** A folder that is copied while its replica runs, or kept after a crash, has up to two writes. The replica needs them to finish a torn write, and no program reaches another's copy. The manual now lists it.
+**A folder that is copied while its replica runs,** or kept after a crash, still had up to two writes. The replica needs them to finish a torn write, and no program reaches another's copy.
+From cluster version 3 they are encrypted, with a key in the data folder that is replaced before any erasure or expiry enters the log. So the erasure reaches the key in place of the copy.
 
-**Tests.** `TestAStoppedReplicasCredentialsFolderHoldsNoVerdict` and `TestAnErasureReachesABackupsFolderOfAnEarlierFormat`.
+That costs XChaCha20-Poly1305 over each batch, and two more syncs for a batch with an erasure. If the key is lost or damaged, a torn write counts as a rollback.
+
+**Wrong guess.** That the entry before the copy could serve as the key, with no file. Its verdicts stay in the ledger, so the key would too.
+
+**Tests.** `TestNothingOpensACopiedCredentialsFolderAfterAnErasure`, `TestAStoppedReplicasCredentialsFolderHoldsNoVerdict` and `TestAnErasureReachesABackupsFolderOfAnEarlierFormat`.

@@ -14,14 +14,14 @@ import (
 )
 
 // This file syncs the note of progress beside the log, which consensus.Copy explains. A copy is the note's attachment:
-// the cluster (8), and then frames as in the log.
+// the cluster (8), and then frames as in the log. From cluster version 3 it is encrypted.
 var syncsTogether = version.Since(version.V2, "replicas' syncing of the log and its note at once")
 
 func encodeCopy(c consensus.Copy) (encoded []byte, fits bool) {
 	encoded = binary.BigEndian.AppendUint64(nil, c.Cluster)
 	for _, e := range c.Entries {
 		encoded = disklog.AppendFrame(encoded, e, c.Commit)
-		if len(encoded) > notefile.MostAttached {
+		if len(encoded) > notefile.MostAttached-encryptedOverhead {
 			return nil, false
 		}
 	}
@@ -58,7 +58,11 @@ func (e *engine) copyOf(writes []consensus.Write) (encoded []byte, ok bool) {
 		p.cramped = true
 		return nil, false
 	}
-	return encodeCopy(next.Copy)
+	encoded, ok = encodeCopy(next.Copy)
+	if ok && p.key.aead != nil {
+		return p.key.encrypt(encoded), true
+	}
+	return encoded, ok && !encryptedCopies.On(e.cfg.Identity.Version.Active())
 }
 
 func (e *engine) endsAtDamage() bool { return e.store.Gap() != nil }
@@ -83,8 +87,16 @@ func (e *engine) dropLoggedCopies() error {
 // finishWrite gives the log what it lacks of the note's copy, and then drops every copy, since the log may have an erasure by now.
 func (e *engine) finishWrite() error {
 	p := &e.progress
+	if err := e.loadCopyKey(); err != nil {
+		return err
+	}
 	if encoded := p.file.Attachment(); encoded != nil {
-		copied, err := decodeCopy(encoded)
+		plain, opened := p.key.decrypt(encoded)
+		if !opened {
+			p.unplaced = encoded
+			return nil
+		}
+		copied, err := decodeCopy(plain)
 		if err != nil || len(copied.Entries) == 0 {
 			return fmt.Errorf("%w: %s needs a newer version of this program", errCredentials, ProgressFile)
 		}

@@ -64,6 +64,9 @@ func (e *engine) writeLoop() error {
 
 // write syncs the log and the note of how far it goes: at once if the note can carry a copy, and otherwise in turn.
 func (e *engine) write(writes []consensus.Write) error {
+	if err := e.keepCopyKey(writes); err != nil {
+		return err
+	}
 	if copied, ok := e.copyOf(writes); ok {
 		return e.writeTogether(writes, copied)
 	}

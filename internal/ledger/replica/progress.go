@@ -27,6 +27,7 @@ type progress struct {
 	logged bool
 	// cramped says that the file could not grow to hold copies.
 	cramped bool
+	key     copyKey
 }
 
 // openNotes reads what the replica has noted in its credentials folder.
