@@ -23,11 +23,11 @@ import (
 const takeArchivePatience = 30 * time.Second
 
 var errArchiveHasMore = &exitError{code: exitNo, message: "nothing was changed. The archive's backup has verdicts or changes that this ledger lacks, and would be deleted. " +
-	"Keep a copy with 'regioncheck backup fetch', and then add --accept-loss"}
+	"Keep a copy with 'regioncheck backup fetch', and then add --accept-loss. If a clone made them, add --from-clone too, or its erasures could be applied"}
 
 func (a *app) takeArchiveCommand() *cobra.Command {
 	var address string
-	var yes, acceptLoss bool
+	var yes, acceptLoss, fromClone bool
 	command := asReplica(&cobra.Command{
 		Use:   "take-archive --archive URL",
 		Short: "Let a restored or forced ledger write to the archive",
@@ -36,7 +36,8 @@ it can then no longer write there, and this one's erasures and expiries apply to
 run this in a rehearsal or a clone. It refuses another cluster's archive. Without --yes, it only says who has the archive.
 
 If the archive's backup has verdicts or changes that this ledger lacks, it needs --accept-loss, and otherwise exits with 3.
-That backup is then deleted, so keep a copy with 'regioncheck backup fetch'.`,
+That backup is then deleted, so keep a copy with 'regioncheck backup fetch'. If a clone has written there,
+add --from-clone, or its erasures and revocations could be applied to this ledger.`,
 		Example: "  regioncheck replica take-archive --credentials /var/lib/regioncheck-ledger --archive https://s3.example.com/verdicts --yes",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -60,6 +61,11 @@ That backup is then deleted, so keep a copy with 'regioncheck backup fetch'.`,
 				return errArchiveHasMore
 			}
 		}
+		if fromClone {
+			if err := backup.DisownClone(ctx, replicas, leader, bucket); err != nil {
+				return err
+			}
+		}
 		if err := backup.TakeArchive(ctx, replicas, leader, bucket); err != nil {
 			return err
 		} else if err := awaitTakeOver(ctx, replicas); err != nil {
@@ -71,6 +77,7 @@ That backup is then deleted, so keep a copy with 'regioncheck backup fetch'.`,
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive")
 	command.Flags().BoolVar(&yes, "yes", false, "confirm it")
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "give up what only the archive's backup has")
+	command.Flags().BoolVar(&fromClone, "from-clone", false, "a clone has written to the archive: discard its erasures and revocations")
 	needFlags(command, "archive")
 	return command
 }

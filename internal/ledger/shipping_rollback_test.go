@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -97,5 +98,45 @@ func TestALockedPurgeHidesNoOtherFaultOfTheArchive(t *testing.T) {
 		}})
 		time.Sleep(time.Minute)
 		require.Regexp(t, "cannot purge.*the backup is refused", strings.Join(strings.Fields(s.member().ArchiveProblem), " "))
+	})
+}
+
+func TestANewLeaderInTheSameEpochDoesNotGoOnWithABackupOfAnotherLog(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		time.Sleep(mostLost / 2)
+		putBack, shared := copyMachines(s.Nodes...), maps.Collect(s.archive.Objects.Range)
+		s.save("given up")
+		time.Sleep(mostLost / 2)
+		s.Client().Close()
+		s.archive.Fault.Store(new(archiveIsDown))
+		putBack()
+		other := maps.Collect(s.archive.Objects.Range)
+		s.archive.Objects.Clear()
+		for name, content := range shared {
+			s.archive.Objects.Store(name, content)
+		}
+		s.archive.Fault.Store(nil)
+		c := s.NewClient(identity.Coordinator)
+		save(t, c, proposal(c, "north", "ann"))
+		time.Sleep(mostLost)
+
+		status, err := c.Status(patient(t))
+		require.NoError(t, err)
+		for _, n := range s.Nodes {
+			if n.Name == status.Leader {
+				n.Stop()
+			}
+		}
+		for _, name := range s.names() {
+			s.archive.Objects.Delete(name)
+		}
+		for name, content := range other {
+			s.archive.Objects.LoadOrStore(name, content)
+		}
+		last := save(t, c, proposal(c, "north", "bob"))
+		time.Sleep(mostLost / 2)
+		require.Equal(t, last.Seq, s.backedUp())
+		require.Empty(t, s.decrypted().Holding([]byte("given up")))
 	})
 }

@@ -11,8 +11,10 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -186,4 +188,33 @@ func TestAForceIsToldWhatTheBackupHas(t *testing.T) {
 			require.Equal(t, survivorHasIt, found)
 		})
 	}
+}
+
+func TestAClonesErasuresLeaveTheListWhenItIsDisowned(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		saved := s.save(forgotten)
+		time.Sleep(mostLost / 2)
+		tape, startOriginal := backUp(t, s.Cluster), copyMachines(s.Nodes...)
+		s.restartWith(s.archive)
+		remove(t, s.Client(), forgotten)
+		time.Sleep(mostLost / 2)
+		s.Client().Close()
+		startOriginal()
+		s.requireRefusal(saved)
+		listed := func() int {
+			list, _, err := backup.ArchivedList(t.Context(), tape, "/backup", s.archive, store.ListTrust{Signers: s.trust().Signers})
+			require.NoError(t, err)
+			return len(list.Removals)
+		}
+		require.Equal(t, 1, listed())
+		operator := s.NewClient(identity.Ledger)
+		status, err := operator.Status(patient(t))
+		require.NoError(t, err)
+		require.NoError(t, backup.DisownClone(patient(t), operator, status.Members[0], s.archive))
+		s.takeArchive(status.Members[0])
+		time.Sleep(mostLost / 2)
+		require.Zero(t, listed())
+		require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))
+	})
 }

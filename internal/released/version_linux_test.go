@@ -46,6 +46,12 @@ func TestARecoveryDuringAnUpgradeKeepsTheClustersVersion(t *testing.T) {
 		before, _, err := credentials.Load(c.credentials("c1"))
 		require.NoError(t, err)
 		require.NoError(t, os.Rename(c.path("cluster"), c.path("old")))
+		if before.Version.Active() < version.Newest {
+			code, _, refusal := c.command("recover", c.path("backup"), c.path("refused"), "--credentials", c.path("old/nodes/c1"), "--data", c.path("refused-data"),
+				"--accept-loss", "--keep-authority")
+			require.NotZero(t, code)
+			require.Contains(t, refusal, "--mid-upgrade")
+		}
 		c.must("recover", c.path("backup"), c.path("cluster"), "--credentials", c.path("old/nodes/c1"), "--data", c.path("new-data"),
 			"--accept-loss", "--keep-authority", "--mid-upgrade")
 		after, _, err := credentials.Load(c.credentials("c1"))

@@ -19,6 +19,8 @@ Now neither does until `take-archive`. That happens once, so the operator can be
 
 **What is left.** A clone that can write still replaces the archive's backup, and adds its erasures to the archive's list. The real ledger writes its backup again after `take-archive`. A restore could apply those erasures, since they cannot be told from ones that the real ledger lost in a rollback.
 
-**Open.** The clone may also be the first to archive a pack that the real ledger cuts alike, with its own erasures applied. After `take-archive` the real ledger takes that copy for its file. A cure to try is to accept no copy with a redaction that the ledger's own erasures do not cover. `TestKnownAPackThatACloneArchivedRedactedReplacesNoWholeFile` shows it.
+`take-archive --from-clone` discards them. `TestKnownACloneOfAStoppedLedgerDoesNotReplaceItsBackup` shows the rest.
+
+**Packs.** The clone could be the first to archive a pack, with its own erasures applied, and the real ledger gave up its file for that copy. It now accepts no copy with a redaction that its own removals do not cover, as `TestAPackThatACloneArchivedRedactedReplacesNoWholeFile` shows.
 
 **Tests.** `TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver`, `TestAFolderOfAReleaseThatWroteNoHolderDoesNotTakeTheArchiveOver` and, for images, `TestALedgerThatMayBeACloneOfAStoppedOneErasesNothingInTheArchive`.

@@ -8,6 +8,6 @@
 
 **Fix.** Both now end in one function. As there, it needs cluster version 3.
 
-**What is left.** After `--mid-upgrade` the replaced key goes on reading, as a second tester (a model) showed, until `keys recovery` is run after `upgrade finish`.
+**What is left.** After `--mid-upgrade` the replaced key goes on reading, as a second tester (a model) showed, until `upgrade finish`, since the earlier release cannot derive another secret. The keyring notes the replacement, and coordinators then renew the secret with no command, as `TestARecoveryKeyThatIsReplacedDuringAnUpgradeIsShutOutAtItsFinish` shows. A coordinator of 0.6.0 that changes the keyring meanwhile drops the note.
 
 **Test.** `TestARecoveryThatReplacesTheRecoveryKeyRenewsTheBackupKey`.

@@ -6,7 +6,7 @@
 
 **Cause.** `recover` always made a cluster of the newest version.
 
-**Fix.** With `--keep-authority`, a recovery from the archive keeps the backup's version, which is at most seconds old. A folder may be from before an upgrade that was finished, and nothing in it says so. There the operator gives `--mid-upgrade`.
+**Fix.** With `--keep-authority`, a recovery from the archive keeps the backup's version, which is at most seconds old. A folder may be from before an upgrade that was finished, and nothing in it says so. There it refuses until the operator gives `--mid-upgrade` or `--upgraded`.
 
 **Cost.** The operator runs `upgrade finish` afterwards, as they would have.
 

@@ -131,19 +131,26 @@ func (d *drill) rehearse(backup string, l *leaver) {
 		_, err := copied.command(d.ctx, nil, "audit", "export", copied.path("log.jsonl"), "--tenant", l.tenant)
 		return err
 	}))
-	d.must(until(d.ctx, func() error { return copied.eraseUnarchived(d.ctx, l) }))
+	d.must(until(d.ctx, func() error { return copied.requireShown(d.ctx, l, true) }))
+	d.must(until(d.ctx, func() error {
+		erasing, stop := context.WithTimeout(d.ctx, erasureRefusedIn)
+		defer stop()
+		_, err := copied.command(erasing, nil, "audit", "erase", "--subject", l.name, "--yes", "--tenant", l.tenant)
+		d.observe("a rehearsal's erasure is not answered as if the archive had it", err != nil, l.name)
+		return copied.requireShown(d.ctx, l, false)
+	}))
 	d.wait(purgeBegins)
 	d.must(n.err)
 }
 
-// eraseUnarchived returns nil once an erasure is in force. The command would wait minutes for an archive that a rehearsal cannot write to.
-func (s *site) eraseUnarchived(ctx context.Context, l *leaver) error {
-	erasing, stop := context.WithTimeout(ctx, 3*time.Second)
-	defer stop()
-	_, unanswered := s.command(erasing, nil, "audit", "erase", "--subject", l.name, "--yes", "--tenant", l.tenant)
-	left, err := s.command(ctx, nil, "audit", "--subject", l.name, "--json", "--tenant", l.tenant)
-	if err == nil && len(bytes.TrimSpace(left)) > 0 {
-		return errors.Join(fmt.Errorf("%s is not erased", l.name), unanswered)
+// erasureRefusedIn is longer than one request waits for the archive. The command would go on trying for minutes.
+const erasureRefusedIn = 6 * time.Second
+
+// requireShown returns nil if a search finds some verdict of the leaver, or finds none.
+func (s *site) requireShown(ctx context.Context, l *leaver, shown bool) error {
+	found, err := s.command(ctx, nil, "audit", "--subject", l.name, "--json", "--tenant", l.tenant)
+	if err == nil && len(bytes.TrimSpace(found)) > 0 != shown {
+		return fmt.Errorf("that %s has verdicts is still not %v", l.name, shown)
 	}
 	return err
 }

@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const lostExpired = "lost verdicts whose challenges were then refused"
 
@@ -61,12 +64,21 @@ func (f *findings) lossBetween(from, to instant) bool {
 	return slices.ContainsFunc(f.Losses, func(l loss) bool { return from < l.To && l.From < to })
 }
 
-// mayJump says that a new history began between the two verdicts, or most replicas started at once, so that their numbers
-// need not be consecutive.
+// leastJump is a tenth of a second. Numbers jump to the time in microseconds, and no two starts are that close, so a smaller gap is a loss.
+const leastJump = 100_000
+
+// mayJump says that the two verdicts' numbers need not be consecutive: a new history began between them, or most replicas
+// started at once and the gap is a whole jump.
 func (f *findings) mayJump(before, after *saved) bool {
-	starts := f.majorityStarts()
+	var starts []instant
+	wholeJump := after.Seq-cmp.Or(before, &saved{}).Seq >= leastJump
+	if wholeJump {
+		starts = f.majorityStarts()
+	}
 	for _, l := range f.Losses {
-		starts = append(starts, l.To)
+		if wholeJump || !l.Unnoticed {
+			starts = append(starts, l.To)
+		}
 	}
 	return slices.ContainsFunc(starts, func(at instant) bool {
 		return (before == nil || f.issuedBefore(before, at)) && !f.issuedBefore(after, at)

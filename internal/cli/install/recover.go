@@ -39,6 +39,8 @@ type Recovery struct {
 	// KeepVersion goes with KeepAuthority, and leaves the cluster at the backup's version, since its verifiers may still run an
 	// earlier release. The old cluster must not have finished an upgrade since the backup.
 	KeepVersion bool
+	// Upgraded says that every verifier runs this release. With KeepAuthority, a backup of an earlier version needs one of the two.
+	Upgraded bool
 	// RequireStopped goes with KeepAuthority, and fails if one of the old replicas answers.
 	RequireStopped func(*ledger.Client) error
 	// Data is the first replica's data folder.
@@ -81,7 +83,7 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 	}
 	var err error
 	to := backup.Target{FS: vfs.Default, Dir: r.Data, Archive: r.Archive, Version: version.Newest, Removals: r.Removals, BeforeRemovals: CountWatched, Use: use}
-	if r.KeepAuthority && r.KeepVersion {
+	if r.KeepAuthority && (r.KeepVersion || !r.Upgraded) {
 		to.Version = 0
 	}
 	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, to, r.Progress)
@@ -178,6 +180,10 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 	before, err := c.Sync(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if r.KeepAuthority && !r.KeepVersion && before.Version() < version.Newest {
+		return nil, fmt.Errorf("the backup is from before `upgrade finish`: add --mid-upgrade if that has still not been run, or else --upgraded. "+
+			"Then empty %s, and recover again", r.Data)
 	}
 	keys, err := registry.Keys(before)
 	if err != nil {

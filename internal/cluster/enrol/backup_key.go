@@ -32,9 +32,13 @@ func BackupKeyIn(scan func(ledger.Range) (ledger.Rows, error)) ([]byte, error) {
 	return nil, err
 }
 
-// KeepBackupKey stores the keyring again whenever it is as an earlier release wrote it, with no backup key, until ctx ends.
+// KeepBackupKey stores the keyring again whenever it is as an earlier release wrote it, with no backup key, and once a finished
+// upgrade lets it shut out a recovery key that was replaced. It runs until ctx ends.
 func (r *Registry) KeepBackupKey(ctx context.Context) {
 	lacks := func(s *catalog.Snapshot) bool {
+		if keys, err := r.storedKeys(s); err == nil && keys.SaltDue && renewedBackupKeys.On(s.Version()) {
+			return true
+		}
 		encrypted, found := keyrings.Get(s, keyringID)
 		return found && encrypted.BackupKey == nil && backupKeys.On(s.Version())
 	}

@@ -109,6 +109,8 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 func EncryptChanged(before, after *keyring.Keys, active version.Cluster) (*keyring.Encrypted, error) {
 	if renewedBackupKeys.On(active) {
 		after.RenewBackupSecret(before)
+	} else {
+		after.NoteRecoveryKey(before)
 	}
 	return after.Encrypt()
 }

@@ -23,8 +23,8 @@ type rotatedKey struct {
 // putKeys stores the keyring, and lists what its change means. No rule of its kind could, since it is encrypted.
 func putKeys(tx *catalog.Tx, before, after *keyring.Keys, encrypted *keyring.Encrypted) error {
 	activated, onlyRotates := after.OnlyRotates(before)
-	// A recovery from the archive finds the backup key in the list, so its first keyring must be there.
-	if stored, _ := keyrings.Get(tx.Snapshot(), keyringID); onlyRotates && stored.BackupKey != nil {
+	// A recovery from the archive finds the backup key in the list, so each keyring that has a new one must be there.
+	if stored, _ := keyrings.Get(tx.Snapshot(), keyringID); onlyRotates && string(stored.BackupKey) == string(encrypted.BackupKey) {
 		keyrings.Unlisted().Put(tx, keyringID, *encrypted)
 	} else {
 		keyrings.Put(tx, keyringID, *encrypted)

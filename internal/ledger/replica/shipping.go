@@ -76,6 +76,9 @@ func (e *engine) shipDuring(term uint64) error {
 		end()
 	})
 	writer, err := shipping.NewWriter(ctx, e.asShipper(term))
+	if errors.Is(err, store.ErrParted) || errors.Is(err, store.ErrAhead) {
+		return e.reclaim(ctx, term)
+	}
 	early := errors.Is(err, store.ErrWatching) && e.mayShipEarly()
 	if early {
 		writer, err = shipping.NewEarlyWriter(ctx, e.asShipper(term))
@@ -115,6 +118,21 @@ func (e *engine) shipDuring(term uint64) error {
 		return writer.ShipLog(ctx)
 	})
 	return nil
+}
+
+// reclaim is the purger's, once the leader is sure that its log has parted from the archive's, and that its epoch goes on.
+func (e *engine) reclaim(ctx context.Context, term uint64) error {
+	if e.linearize() != nil || e.store.Mark().Term != term {
+		return store.ErrBehind
+	}
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	if _, err := shipping.NewWriter(ctx, e.asShipper(term)); !errors.Is(err, store.ErrParted) && !errors.Is(err, store.ErrAhead) {
+		return err
+	} else if e.asShipper(term).Confirm() != nil {
+		return store.ErrBehind
+	}
+	return e.purger.Reclaim(ctx, term)
 }
 
 // mayShipEarly reports whether this ledger may serve, and nothing shows it to be a clone.

@@ -33,7 +33,7 @@ const unwitnessed = "it serves nobody until the archive has shown that the ledge
 
 var errBehindBackup = fmt.Errorf("%w, or is a clone: the archive's backup has verdicts or changes that it lacks. Bring back the newer disks, or restore "+
 	"the folder that `regioncheck backup fetch` makes, which lacks any verdict that these disks have returned since. "+
-	"To give up the backup's, see `regioncheck replica take-archive --accept-loss`, but never in a clone", rpc.ErrRolledBack)
+	"To give up the backup's, see `regioncheck replica take-archive --accept-loss`, with --from-clone if a clone wrote them, but never in a clone", rpc.ErrRolledBack)
 
 // witnessing has the last epoch that reached each state.
 type witnessing struct {

@@ -47,7 +47,7 @@ func NewEarlyWriter(ctx context.Context, leader Leader) (*Writer, error) {
 		return nil, err
 	}
 	w.pieceFile = fmt.Sprintf(earlyFile, epoch, w.Reach())
-	return w, leader.CheckLog(ctx, pack.Claim{Turn: w.series.turn, History: w.series.history})
+	return w, nil
 }
 
 // admitEarly makes ordinary pieces of the run that goes furthest, among those that count.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
@@ -45,6 +46,15 @@ func (a *ListArchiver) RetireAbandoned(ctx context.Context, salvage func(_ conte
 	}
 	a.retiredIn = a.turn
 	return nil
+}
+
+// RetireList is for a list that a clone has written. The ledger writes its own again once it has the archive.
+func RetireList(ctx context.Context, archive pack.Archive, founding uint64, history entry.History) error {
+	names, err := archive.List(ctx, historyPrefix(founding, history))
+	if err != nil {
+		return fmt.Errorf("list the archive: %w", err)
+	}
+	return parallel.Try(listReadsAtOnce, names, func(_ int, name *string) error { return retire(ctx, archive, *name) })
 }
 
 // retire gives an object a name that no recovery reads. It may be the only record of a change that could not be taken.

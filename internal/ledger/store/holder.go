@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,6 +135,30 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 		}
 	}
 	return holder.Write(ctx, p.store.opts.Archive)
+}
+
+// Reclaim is for the leader of a term whose log has parted from the archive's. If its own epoch holds the archive, it begins a new
+// turn, and so a new backup. Within an epoch only a proof gives entries up, and none that a coordinator has returned.
+func (p *Purger) Reclaim(ctx context.Context, term uint64) error {
+	archive, applied, mark := p.store.opts.Archive, p.store.Applied(), p.store.Mark()
+	claim, err := pack.ReadClaim(ctx, archive)
+	if err != nil {
+		return err
+	}
+	holder, err := pack.ReadHolder(ctx, archive)
+	if err != nil {
+		return err
+	}
+	if holder.Epoch != applied.Epoch || holder.Turn != max(claim.Turn, 1) || holder.Term > term || claim.Rev > applied.Rev {
+		return ErrParted
+	}
+	wanted := pack.Claim{Turn: holder.Turn + 1, History: applied.History, Rev: claim.Rev}
+	if claim, err = wanted.Make(ctx, archive); err != nil || claim != wanted {
+		return cmp.Or(err, ErrBehind)
+	}
+	holder.Turn = wanted.Turn // It keeps its SharedRev, which only an operator clears.
+	holder.Term, holder.Index, holder.TimeMs = mark.Term, mark.Index, mark.TimeMs
+	return holder.Write(ctx, archive)
 }
 
 // addressFile names the archive that Snapshot.Purged is true of, after a version (1).

@@ -27,11 +27,17 @@ const keptBackupSecrets = 8
 // RenewBackupSecret ends a change to the keys. It shuts a recovery key that was replaced out of later backups. It also keeps the
 // secret from before, since the archive's backup needs that until it has been written again.
 func (k *Keys) RenewBackupSecret(before *Keys) {
-	if before.Recovery != nil && before.Recovery.ID() != k.Recovery.ID() {
+	if k.NoteRecoveryKey(before); k.SaltDue {
 		k.BackupSalt = []byte(rand.Text())
+		k.SaltDue = false
 	}
 	if old := before.BackupSecret(); !bytes.Equal(old, k.BackupSecret()) {
 		all := slices.Concat(k.EarlierBackupSecrets, [][]byte{old})
 		k.EarlierBackupSecrets = all[max(len(all)-keptBackupSecrets, 0):]
 	}
+}
+
+// NoteRecoveryKey sets SaltDue if a change has replaced the recovery key.
+func (k *Keys) NoteRecoveryKey(before *Keys) {
+	k.SaltDue = k.SaltDue || before.Recovery != nil && before.Recovery.ID() != k.Recovery.ID()
 }

@@ -35,6 +35,8 @@ type Keys struct {
 	// BackupSalt and EarlierBackupSecrets are kept by RenewBackupSecret, from cluster version 3.
 	BackupSalt           []byte   `json:"backup_salt,omitzero"`
 	EarlierBackupSecrets [][]byte `json:"earlier_backup_secrets,omitzero"`
+	// SaltDue says that the recovery key was replaced before that version. An earlier release ignores it, and may drop it.
+	SaltDue bool `json:"salt_due,omitzero"`
 }
 
 // A Key is one shared secret.

@@ -1,0 +1,15 @@
+# A new leader joined two logs in one backup
+
+**Found by** an independent tester (a model), on a cluster.
+
+**How it showed.** A proof gave up entries that a cut-off leader had shipped. After a later recovery, every verdict since had other claims.
+
+**Cause.** The log was compared with the backup once in an epoch, and a proof keeps the epoch.
+
+**Fix.** Each writer compares before it ships. If the logs have parted within the epoch that holds the archive, the leader begins a new turn of the claim, and so a new backup.
+
+**Wrong guess.** To stop the backup and ask for `take-archive`. A recovery then still had the entries that were given up.
+
+**What is left.** So has a recovery before the new backup is whole.
+
+**Test.** `TestANewLeaderInTheSameEpochDoesNotGoOnWithABackupOfAnotherLog`.
