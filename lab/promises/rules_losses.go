@@ -64,8 +64,8 @@ func (f *findings) lossBetween(from, to instant) bool {
 	return slices.ContainsFunc(f.Losses, func(l loss) bool { return from < l.To && l.From < to })
 }
 
-// leastJump is a tenth of a second. Numbers jump to the time in microseconds, and no two starts are that close, so a smaller gap is a loss.
-const leastJump = 100_000
+// leastJump is a millisecond. Numbers jump to the time in microseconds, and no two starts are that close, so a smaller gap is a loss.
+const leastJump = 1000
 
 // mayJump says that the two verdicts' numbers need not be consecutive: a new history began between them, or most replicas
 // started at once and the gap is a whole jump.
