@@ -10,6 +10,6 @@ A reviewer (a model) found eight.
 | Drills with cuts were given a fourth core | They keep it. Why an emptied replica never caught up is still not known |
 | The test of cells had an easier flood | It plays both, since [the fix](bugs/flood-holds-reports.md) |
 | `lab/check/history` only counted jumps of numbers | Each needs its own outage, at its place |
-| A host withholds one slot in three, and not four; the case of withholding in an outage | One in four was flagged only because a refusal also excused the clean slots after it, which then took no point off. It now scores as it does with no refusal, which is the most that the score allows, and every such slot is signed as missed. `TestAHostThatWithholdsOneSlotInFourGainsNothingByARefusal` requires both. The outage is [open](bugs/slots-withheld-in-an-outage.md), with a test that is expected to fail |
+| A host withholds one slot in three, and not four; the case of withholding in an outage | By reading, one in four was flagged only because a refusal also excused the clean slots after it, which then took no point off. It now scores as it does with no refusal, which is the most that the score allows, and every such slot is signed as missed. `TestAHostThatWithholdsOneSlotInFourGainsNothingByARefusal` requires both. The outage is [open](bugs/slots-withheld-in-an-outage.md), with a test that is expected to fail |
 | Placement is tested only in fake time | Still so. On starved cores [a preferred replica does not get the lead](bugs/placement-on-starved-cores.md), and no test shows that |
 | The repeats in `beside_linux_test.go` | They stay. Only [a stall](stalls-in-tests.md) is repeated, it excuses no pass, and the count of verdicts is exact. The map is still slowed three times more than it was |

@@ -69,6 +69,7 @@ func (s *service) status(r *web.Request) (any, error) {
 	}
 	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	v.Troubles = append(v.Troubles, v.tooOld()...)
+	v.Troubles = append(v.Troubles, v.unwatched(s.Catalog.SteadyMs())...)
 	v.FailureTolerance = v.failureTolerance()
 	v.showReleases()
 	return v.Status, nil

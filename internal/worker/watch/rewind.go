@@ -42,6 +42,16 @@ func (r *rewinding) write(tx *catalog.Tx, tenant string) error {
 
 func isFarAhead(ms, nowMs int64) bool { return ms > nowMs+clockSlack.Milliseconds() }
 
+// TenantsAhead counts the tenants whose stored progress is in the future, so that none of their servers can be confirmed or turn silent.
+func TenantsAhead(snapshot *catalog.Snapshot, nowMs int64) (count int) {
+	for tenant := range watchers.All(snapshot, "") {
+		if isFarAhead(sealOf(snapshot, tenant).SettledMs, nowMs) {
+			count++
+		}
+	}
+	return count
+}
+
 // undoneOutages are the outages that leaps of the clocks left, for as far as the tenant's accounts go by them.
 func undoneOutages(snapshot *catalog.Snapshot, tenant string) []excuse.Excuse {
 	all := serving.Undone(snapshot, tenant)

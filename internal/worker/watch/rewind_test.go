@@ -114,3 +114,18 @@ func TestADayThatWasSignedWhileClocksWereAheadStaysThroughTheUpgrade(t *testing.
 	signed, later := dayAcrossALeap(t, func(*rig) {})
 	require.Equal(t, signed, later)
 }
+
+func TestATenantIsAheadFromALeapUntilItIsRewound(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	r.enrol("a")
+	ahead := func() int {
+		r.state("a")
+		return TenantsAhead(r.Catalog.Snapshot(), r.Catalog.SteadyMs())
+	}
+	r.setClocksBeforeVersion2(72 * time.Hour)
+	require.Zero(t, ahead())
+	r.setClocksBeforeVersion2(-72 * time.Hour)
+	require.Equal(t, 1, ahead())
+	r.store.Finish()
+	require.Zero(t, ahead())
+}
