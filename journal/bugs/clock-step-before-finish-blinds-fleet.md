@@ -11,7 +11,7 @@ Days that the clocks leapt over are counted again. Time that the service really 
 A step in the ledger's steady time was the first idea. It would have kept an outage that never happened in every such day's statement.
 The tester of this fix, a model, found that an interval which was shortened under the wrong clocks still counted as just shortened. It now counts from the rewinding.
 
-**Cost.** Until `upgrade finish`, such a fleet is still `unprovable`, because an earlier release would undo the rewinding. `status` fails once the progress has been stored with the wrong date, as it is at a midnight, a statement or 10,000 verdicts (`TestATenantIsAheadFromALeapUntilItIsRewound`).
+**Cost.** Until `upgrade finish`, such a fleet is still `unprovable`, because an earlier release would undo the rewinding. `status` fails once every node is upgraded, and not before, since the rolling upgrade waits for it. That needs the progress to have been stored with the wrong date, as it is at a midnight, a statement or 10,000 verdicts (`TestATenantIsAheadFromALeapUntilItIsRewound`).
 A statement of a leapt day [that 0.5.1 signed](rewinding-changes-signed-days.md) while the clocks were wrong differs from a later one. Checks from the time in which the fold waited are in no count.
 
 **Test.** `TestClocksThatLeaptBeforeTheUpgradeBlindNoFleet` and `TestTimeThatWasServedUnderWrongDatesIsNotCountedAgain`.
