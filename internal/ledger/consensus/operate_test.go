@@ -63,16 +63,6 @@ func (s *sim) count(event string) {
 
 func (s *sim) clock() time.Time { return time.UnixMilli(18e11).Add(time.Duration(s.now) * TickEvery) }
 
-// clockAfterForces is the time of an operator's next command. Here several forces can have one millisecond, as no real
-// ones do, and the later ones then draw histories that are ahead of the clock.
-func (s *sim) clockAfterForces() time.Time {
-	ms := s.clock().UnixMilli()
-	for _, m := range s.machines {
-		ms = max(ms, int64(entry.HistoryOf(m.disk.state.Term))+1)
-	}
-	return time.UnixMilli(ms)
-}
-
 func (s *sim) foreign(m *machine) bool { return s.cluster != 0 && m.disk.state.Cluster != s.cluster }
 
 // forcing reports whether a force has yet to commit anything.
@@ -271,7 +261,7 @@ func (s *sim) restore(from, to *machine, coordinatorRuns bool) {
 	if known == 0 {
 		return
 	}
-	state := Restore(max(end(log).History(), to.view.History), s.clockAfterForces(), s.rand)
+	state := Restore(max(end(log).History(), to.view.History), s.clock(), s.rand)
 	if s.without == restoredHistory {
 		state.Term, to.view, to.progress = end(log).Term+1, entry.View{}, Progress{}
 	}

@@ -31,14 +31,14 @@ func Elections(term uint64) uint64 { return term & (1<<electionBits - 1) }
 // Founded returns the history of a new ledger.
 func Founded(random *rand.Rand) History { return 1 + History(random.Uint64N(uint64(firstRecovery/2))) }
 
-// Next returns the history that a recovery begins after h. If the clock is behind h, chance
-// keeps two recoveries from taking the same one.
+// Next returns the history that a recovery begins after h. If the clock is behind h, chance keeps two recoveries from taking
+// the same one. That step is no longer than the clock is behind: a later recovery that knows of neither goes by the clock alone.
 func (h History) Next(now time.Time, random *rand.Rand) History {
-	after := max(h, firstRecovery)
-	if next := min(History(max(now.UnixMilli(), 0)), lastRecovery); next > after {
-		return next
+	after, clock := max(h, firstRecovery), min(History(max(now.UnixMilli(), 0)), lastRecovery)
+	if clock > after {
+		return clock
 	}
-	return after + 1 + History(random.Uint64N(1000))
+	return after + 1 + History(random.Uint64N(uint64(min(max(after-clock, 1), 1000))))
 }
 
 // FirstTerm returns the term in which the history begins.
