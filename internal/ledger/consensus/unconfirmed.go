@@ -128,11 +128,8 @@ func (n *Node) heldByMajority(answers map[string]standing) uint64 {
 }
 
 // commitNoted commits again what an earlier run had applied when a force raised its term. The log has no later entry
-// to record that, and marks no longer commit anything. It also commits the last verdicts that an earlier run committed as the leader.
+// to record that, and marks no longer commit anything.
 func (n *Node) commitNoted() {
-	if n.unconfirmedAt(n.cfg.Committed) {
-		n.confirm(n.cfg.Committed)
-	}
 	if at := n.progress.applied; n.crossing(n.state.Term) && n.couldCommit(at) {
 		n.commitUpTo(at.Index)
 		n.drain()
