@@ -199,6 +199,9 @@ func (f *lossFlags) shortfallAdvice() (lines []string) {
 	} else if short.ArchiveHasMore && !justFetched {
 		lines = append(lines, "The archive's backup has verdicts or changes that this one lacks. To keep them, use the folder that 'regioncheck backup fetch' makes.")
 	}
+	if short.UnreadArchive.Used {
+		lines = append(lines, fmt.Sprintf("The ledger had the archive %s, whose backup may have verdicts or changes that this one lacks: give it as --archive.", short.UnreadArchive.Address))
+	}
 	if len(short.MissingPacks) > 0 {
 		lines = append(lines, missingPacksAdvice(short.MissingPacks))
 	}

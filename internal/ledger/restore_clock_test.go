@@ -16,22 +16,36 @@ import (
 )
 
 func TestARestoreReplacesAForceOnAClockThatWasAhead(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		tape := vfs.NewMem()
-		cluster, a, b, _ := forcedLoss(t, func(cluster *ledgertest.Cluster) {
-			cluster.Leader()
-			_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
-			require.NoError(t, err)
-			for _, n := range cluster.Nodes {
-				n.StepClock(time.Hour)
-			}
-		})
-		c := cluster.Client()
-		save(t, c, proposal(c, "north", "ann"))
-		b.Kill()
-		a.Wipe()
-		a.StepClock(0)
+	simtest.Test(t, func(t *testing.T) { restoreAfterAForceOnAClockAhead(t, 0) })
+}
 
+func TestARestoreReplacesAForceThatOnlyTheNoteOfProgressRemembers(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) { restoreAfterAForceOnAClockAhead(t, 1) })
+}
+
+func TestASecondRestoreReplacesTheHistoryForWhichTheFirstWasRefused(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) { restoreAfterAForceOnAClockAhead(t, 2) })
+}
+
+// restoreAfterAForceOnAClockAhead restores on a replica that has lost so many of its two notes of the force.
+func restoreAfterAForceOnAClockAhead(t *testing.T, forgets int) {
+	t.Helper()
+	tape := vfs.NewMem()
+	cluster, a, b, _ := forcedLoss(t, func(cluster *ledgertest.Cluster) {
+		cluster.Leader()
+		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+		require.NoError(t, err)
+		for _, n := range cluster.Nodes {
+			n.StepClock(time.Hour)
+		}
+	})
+	c := cluster.Client()
+	save(t, c, proposal(c, "north", "ann"))
+	b.Kill()
+	a.Wipe()
+	a.StepClock(0)
+
+	restore := func() {
 		to := backup.Target{FS: a.Disk, Dir: ledgertest.Dir, Replica: entry.Replica{Name: a.Name, Addr: a.Addr}}
 		var err error
 		to.After, err = replica.LastHistory(a.Credentials, "/")
@@ -39,7 +53,18 @@ func TestARestoreReplacesAForceOnAClockThatWasAhead(t *testing.T) {
 		_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
 		require.NoError(t, err)
 		a.Start()
-		_, err = c.Head(patient(t), "north")
-		require.NoError(t, err)
-	})
+	}
+	if forgets > 0 {
+		require.NoError(t, a.Credentials.Remove("/"+replica.ViewFile))
+	}
+	if forgets > 1 {
+		require.NoError(t, a.Credentials.Remove("/"+replica.ProgressFile))
+		restore()
+		_, err := c.Head(within(t, 5*time.Second), "north")
+		require.Error(t, err)
+		a.Wipe()
+	}
+	restore()
+	_, err := c.Head(patient(t), "north")
+	require.NoError(t, err)
 }

@@ -14,4 +14,6 @@
 
 With an archive in reach, [the backup stops such a ledger](rollback-of-every-node.md) if it has any of the lost verdicts.
 
+A second developer (a model) checked this by reading. The argument holds for verifiers that are put back. It does not for those that were only away: a coordinator could have most verifiers keep its mark before it returns a verdict. That would add a round trip to most verifiers to each check, and stop checks when half are down. It was not tried in code.
+
 **Test.** `TestAFewVerifiersAreNoWitnessAgainstARollback`. `TestKnownARollbackPassesIfMostVerifiersKnowNoBetter` is expected to fail.

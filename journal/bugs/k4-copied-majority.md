@@ -10,4 +10,6 @@
 
 With an archive in reach, [the backup stops the copies](rollback-of-every-node.md) if it has a verdict that they lack when they start. It does not stop copies that start at once.
 
+A second developer (a model) checked this by reading, and tried the verifiers as arbiters. The copies' side can tell most verifiers that it has begun. But the originals' coordinator sees no event, so it would have to ask them before each verdict, or hold a lease that outlasts their restarts. So a cure exists, and is that lease. It was not tried in code.
+
 **Test.** `TestKnownACopiedMajorityIsASecondLedger` is expected to fail.

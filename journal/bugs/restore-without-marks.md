@@ -8,4 +8,7 @@
 
 **Cause.** That disk is [just what it would be](../durable-witnesses.md#what-cannot-be-had) if the lost replicas had returned other verdicts for those challenges.
 
-**Test.** `lab/known/restore-without-marks.sh`, expected to fail.
+**Narrowed.** A backup with no leader now has the survivor commit what the archive's backup confirms, as a force does. Without `--archive`, `restore` and `recover` name the archive that the ledger records, and need `--accept-loss`.
+A second developer (a model) checked the rest of the argument, and found no way round it when no archive and no mark has the verdict. A running coordinator already passes other nodes' marks on.
+
+**Tests.** `TestTheArchiveConfirmsASurvivorsLastVerdict`. `lab/known/restore-without-marks.sh` is expected to fail.

@@ -37,7 +37,7 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note, join
 	if made.Removals, err = snap.Removals(); err != nil {
 		return losses, err
 	}
-	unconfirmed, err := m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+	unconfirmed, err := m.walkConfirmed(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
 		if members = members.After(e); e.GetIndex() == 1 {
 			founding = e.GetTerm()
 		}

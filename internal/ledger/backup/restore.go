@@ -94,7 +94,7 @@ func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Pro
 		return Restored{}, err
 	}
 	var restored Restored
-	unconfirmed, err := m.walk(ctx, fs, dir, snap, progress, r.add)
+	unconfirmed, err := m.walkConfirmed(ctx, fs, dir, snap, progress, r.add)
 	if err == nil {
 		restored, err = r.finish(ctx, to, unconfirmed)
 	}

@@ -21,6 +21,10 @@ type Shortfall struct {
 	Faults []string
 	// ArchiveHasMore says that the archive's backup has verdicts or changes that the folder lacks.
 	ArchiveHasMore bool
+	// UnreadArchive is the archive that the ledger records, if none was given to compare with.
+	UnreadArchive store.ArchiveRecord
+	// ArchiveHistory is that of the archive's backup.
+	ArchiveHistory entry.History
 	// MissingPacks names those that it leaves to the archive, and that are not there.
 	MissingPacks []string
 }
@@ -29,7 +33,13 @@ type Shortfall struct {
 func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, lists *store.Note) (Shortfall, error) {
 	m, snap, err := readBackup(fs, dir)
 	short := Shortfall{Unfinished: m.Source == FromNowhere, Faults: m.Faults}
-	if err != nil || archive == nil {
+	if err != nil {
+		return short, err
+	}
+	if archive == nil {
+		if m.Source != FromArchive { // A restore of that one says anyway that it lacks what came later.
+			short.UnreadArchive, err = m.recordedArchive(ctx, fs, dir, snap)
+		}
 		return short, err
 	}
 	end, err := shipping.ReadEnd(ctx, archive)
@@ -49,7 +59,7 @@ func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archiv
 	}); err != nil {
 		return short, err
 	}
-	short.ArchiveHasMore = !hasEnd
+	short.ArchiveHasMore, short.ArchiveHistory = !hasEnd, end.History
 	if lists != nil {
 		removals = append(removals, lists.Removals...)
 	}
@@ -59,4 +69,20 @@ func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archiv
 	}
 	slices.Sort(short.MissingPacks)
 	return short, err
+}
+
+// recordedArchive returns the archive that the backup's ledger last had, if any.
+func (m *manifest) recordedArchive(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot) (store.ArchiveRecord, error) {
+	record, err := snap.ArchiveRecord()
+	if err != nil {
+		return record, err
+	}
+	_, err = m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+		txn, err := txnIn(e)
+		if err == nil {
+			record, err = record.After(txn)
+		}
+		return err
+	})
+	return record, err
 }

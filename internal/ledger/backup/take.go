@@ -177,6 +177,8 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	ask := t.client.AwaitMarks
 	if t.Complete {
 		ask = t.client.AwaitStatus
+	} else if _, err := t.client.HearBackup(ctx); err != nil { // The archive's backup confirms entries as marks do.
+		return 0, err
 	}
 	status, err := ask(ctx)
 	if err != nil {

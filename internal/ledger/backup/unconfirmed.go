@@ -12,6 +12,7 @@ import (
 
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/store"
 )
 
 // Without a leader, a backup also takes the entries that are not known to be committed, since their
@@ -54,6 +55,19 @@ func readUnconfirmed(fs vfs.FS, dir string, last entry.Position) ([]*raftpb.Entr
 	return nil, nil
 }
 
+// walkConfirmed is walk, but returns the entries that are in doubt with the unconfirmed ones.
+func (m *manifest) walkConfirmed(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, progress Progress, visit func(*raftpb.Entry) error) ([]*raftpb.Entry, error) {
+	var doubted []*raftpb.Entry
+	unconfirmed, err := m.walk(ctx, fs, dir, snap, progress, func(e *raftpb.Entry) error {
+		if m.DoubtedAfter == 0 || e.GetIndex() <= m.DoubtedAfter {
+			return visit(e)
+		}
+		doubted = append(doubted, e)
+		return nil
+	})
+	return append(doubted, unconfirmed...), err
+}
+
 // Unheard names the coordinators that may have returned verdicts which a restore of the backup would set aside.
 func Unheard(fs vfs.FS, dir string) ([]string, error) {
 	m, err := readManifest(fs, dir)
@@ -77,6 +91,11 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 	}
 	if countSaves(best) == 0 {
 		t.manifest.Unheard = nil
+	}
+	if t.Complete {
+		t.manifest.DoubtedAfter = 0
+	} else if t.front.DoubtedAfter > 0 {
+		t.manifest.DoubtedAfter, t.manifest.Unheard = t.front.DoubtedAfter, t.front.Unheard
 	}
 	t.Unheard = t.manifest.Unheard
 	if err := t.manifest.write(t.fs, t.dir); err != nil {

@@ -51,7 +51,9 @@ func cutPower(seed uint64, replicas int, without safeguard) (*sim, bool) {
 			m.slowness = 2 + s.rand.IntN(8)
 		}
 		for range 1 + s.rand.IntN(10) {
-			s.propose(s.leader())
+			if leader := s.leader(); leader != nil { // A follower's late round can end the first lead after a start.
+				s.propose(leader)
+			}
 			s.step()
 		}
 		for _, m := range s.machines {

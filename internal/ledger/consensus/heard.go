@@ -23,9 +23,39 @@ type hearing struct {
 
 // NoteHeard follows a coordinator's marks, in the same turn. One that has none of its own has lost them, or has yet to read them.
 func (n *Node) NoteHeard(coordinator string, own []entry.Mark) {
+	n.weighAgainstProof(own)
 	if len(own) > 0 && n.leader == raft.None && !n.installing && n.durable == n.last && n.speaksForTail(own) {
 		n.heard[coordinator] = hearing{tick: n.ticks, log: n.last, mark: own[len(own)-1].Position}
 	}
+}
+
+// A proof that went on without this replica may have given up entries that it has applied, and their challenges may since have
+// had other verdicts. Marks show such a proof by the leap of their terms.
+type missedProof struct {
+	// after is the latest mark from after the leap, and before the latest from before it.
+	before, after entry.Position
+}
+
+func (n *Node) followsProof(at entry.Position) bool {
+	return at.History() == n.last.History() && at.Term >= n.last.Term+ticketStride/2
+}
+
+func (n *Node) weighAgainstProof(own []entry.Mark) {
+	for _, m := range own {
+		if n.followsProof(m.Position) {
+			n.missed.after = later(n.missed.after, m.Position)
+		} else if m.History() == n.last.History() {
+			n.missed.before = later(n.missed.before, m.Position)
+		}
+	}
+}
+
+// DoubtedAfter returns the index after which such a proof may have given up this log's entries, or 0.
+func (n *Node) DoubtedAfter() uint64 {
+	if n.followsProof(n.missed.after) && n.missed.before.Behind(n.last) {
+		return n.missed.before.Index
+	}
+	return 0
 }
 
 // speaksForTail reports whether a coordinator's marks have confirmed all of this log that they could stand for. They have not if the

@@ -165,6 +165,7 @@ type Node struct {
 	canvass canvass
 	forcing forcing
 	notice  notice
+	missed  missedProof
 	heard   map[string]hearing // by coordinator
 	marked  entry.Position     // the last entry that a client has said is committed
 

@@ -201,6 +201,8 @@ type Member struct {
 	Unconfirmed uint64 `json:"unconfirmed,omitzero"`
 	// Unheard names the coordinators whose marks might confirm some of those. 0.5.1 does not say.
 	Unheard []string `json:"unheard,omitempty"`
+	// DoubtedAfter, unless it is 0, is the entry after which the others may have given up its log when they went on without it.
+	DoubtedAfter uint64 `json:"doubted_after,omitzero"`
 	// HalfForced says that a force was begun, and cannot finish by itself.
 	HalfForced bool `json:"half_forced,omitzero"`
 	// StandsBy says that it is a spare which no ledger has called on, and so can only guess at the members.

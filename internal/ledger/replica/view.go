@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/notefile"
 )
 
 // ViewFile is where a replica notes the ledger's history and members, in its credentials folder.
@@ -40,13 +43,31 @@ func (r *Replica) loadView() (entry.View, error) {
 	return view, err
 }
 
-// LastHistory returns the latest history that a replica's credentials folder remembers, or 0.
+// LastHistory returns the latest history that a replica's credentials folder remembers, or 0. That may be one
+// which it has only seen in the mark of a coordinator that refused it.
 func LastHistory(disk vfs.FS, credentials string) (entry.History, error) {
 	view, err := readView(disk, disk.PathJoin(credentials, ViewFile))
-	if errors.Is(err, errDamagedView) {
-		return 0, nil // The replica forgets it too.
+	if err != nil && !errors.Is(err, errDamagedView) { // The replica forgets a damaged one too.
+		return 0, err
 	}
-	return view.History, err
+	var lacked entry.Mark
+	var noted consensus.Progress
+	err = errors.Join(
+		readNote(disk, disk.PathJoin(credentials, LacksFile), lacksVersion, func(r *codec.Reader) { lacked = entry.ReadMark(r) }),
+		readNote(disk, disk.PathJoin(credentials, ProgressFile), progressVersion, func(r *codec.Reader) { noted = consensus.ReadProgress(r) }))
+	return max(view.History, lacked.History(), noted.History()), err
+}
+
+// readNote reads a stopped replica's note, if it has one. It makes no file, which could get the wrong owner.
+func readNote(disk vfs.FS, path string, version byte, read func(*codec.Reader)) error {
+	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	file, err := notefile.Open(disk, path, version, slog.Default(), read)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 func readView(disk vfs.FS, path string) (entry.View, error) {

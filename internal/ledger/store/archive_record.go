@@ -58,6 +58,26 @@ func (s *Store) ArchiveRecord() (r ArchiveRecord, rev uint64, _ error) {
 	return r, row.Rev, err
 }
 
+// ArchiveRecord returns the record as of the snapshot.
+func (snap *Snapshot) ArchiveRecord() (r ArchiveRecord, err error) {
+	unread := snap.eachEntry(func(e entry.Entry) {
+		if e.Key == archiveKey {
+			r, err = decodeArchiveRecord(e.Value)
+		}
+	})
+	return r, errors.Join(unread, err)
+}
+
+// After returns the record as a change would leave it.
+func (r ArchiveRecord) After(txn entry.Txn) (ArchiveRecord, error) {
+	for _, put := range txn.Put {
+		if put.Key == archiveKey {
+			return decodeArchiveRecord(put.Value)
+		}
+	}
+	return r, nil
+}
+
 func decodeArchiveRecord(value []byte) (r ArchiveRecord, _ error) {
 	if len(value) == 0 || value[0] != 1 {
 		return r, errors.New("the ledger's record of its archive needs a newer version of this program")

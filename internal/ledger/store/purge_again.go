@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -61,15 +60,9 @@ func (j job) lookForReturnedData(ctx context.Context, info *pack.Info, purged ui
 
 // doubtPurgedElsewhere keeps a peer's snapshot from vouching for this replica's archive, unless the ledger had that one by then.
 func (s *Store) doubtPurgedElsewhere(snap *Snapshot) error {
-	var record ArchiveRecord
-	var undecoded error
-	unread := snap.eachEntry(func(e entry.Entry) {
-		if e.Key == archiveKey {
-			record, undecoded = decodeArchiveRecord(e.Value)
-		}
-	})
+	record, err := snap.ArchiveRecord()
 	if record.Address != s.ArchiveAddress() {
 		snap.Purged = 0
 	}
-	return cmp.Or(unread, undecoded)
+	return err
 }

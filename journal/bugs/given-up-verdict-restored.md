@@ -1,0 +1,13 @@
+# A restore signed verdicts that a proof had given up
+
+**Found by** an independent tester (a model) of clients' records.
+
+**How it showed.** A cut-off leader committed verdicts that nobody was given. Its follower was put back, the rest went on by a proof, and those challenges got other verdicts. A later restore from the old leader gave them the first ones too.
+
+**Cause.** A restore trusted all that a survivor had applied, but a proof can give up applied entries.
+
+**Fix.** A survivor sees from the leap in the terms of coordinators' marks that it missed a proof. Its backup records the last mark from before the leap, and a restore sets aside what follows, as it does unconfirmed entries.
+
+**What is left.** It takes a running coordinator whose marks reach back to before the proof, and entries that the survivor has not packed.
+
+**Test.** `TestARestoreSetsAsideWhatAProofGaveUp`.
