@@ -234,7 +234,7 @@ func uncheckedAdvice(removals []entry.Removal) string {
 func unconfirmedAdvice(verdicts int) string {
 	return fmt.Sprintf("Verdicts in the backup that are not known to be committed, and would be set aside: %d. "+
 		"Start every coordinator that you still have, let it reach the replica, and back up again. "+
-		"If every coordinator has done so, none of these verdicts was returned, and --accept-loss costs nobody one of them.", verdicts)
+		"If every coordinator has done so, and the other replicas did not go on without this one, none of these verdicts was returned, and --accept-loss costs nobody one of them.", verdicts)
 }
 
 func restoredNotes(restored backup.Restored) (notes string) {
