@@ -117,7 +117,6 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		if to.After, err = replica.LastHistory(vfs.Default, folder); err != nil {
 			return err
 		}
-		to.After = max(to.After, losses.short.ArchiveHistory)
 		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
 		if err == nil {
 			err = giveToOwner(data)

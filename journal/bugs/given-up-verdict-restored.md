@@ -8,6 +8,8 @@
 
 **Fix.** A survivor sees from the leap in the terms of coordinators' marks that it missed a proof. Its backup records the last mark from before the leap, and a restore sets aside what follows, as it does unconfirmed entries.
 
+**Cost.** The survivor cannot tell whether the proof kept those entries, so they are set aside, with `--accept-loss`, even if it did.
+
 **What is left.** It takes a running coordinator whose marks reach back to before the proof, and entries that the survivor has not packed.
 
 **Test.** `TestARestoreSetsAsideWhatAProofGaveUp`.

@@ -12,4 +12,4 @@ With an archive in reach, [the backup stops the copies](rollback-of-every-node.m
 
 A second developer (a model) checked this by reading, and tried the verifiers as arbiters. The copies' side can tell most verifiers that it has begun. But the originals' coordinator sees no event, so it would have to ask them before each verdict, or hold a lease that outlasts their restarts. So a cure exists, and is that lease. It was not tried in code.
 
-**Test.** `TestKnownACopiedMajorityIsASecondLedger` is expected to fail.
+**Test.** `TestKnownACopiedMajorityIsASecondLedger` is expected to fail. So is `TestKnownAReplicasMemoryThatIsResumedTwiceVotesOnBothSides`.

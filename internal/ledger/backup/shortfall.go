@@ -23,8 +23,6 @@ type Shortfall struct {
 	ArchiveHasMore bool
 	// UnreadArchive is the archive that the ledger records, if none was given to compare with.
 	UnreadArchive store.ArchiveRecord
-	// ArchiveHistory is that of the archive's backup.
-	ArchiveHistory entry.History
 	// MissingPacks names those that it leaves to the archive, and that are not there.
 	MissingPacks []string
 }
@@ -37,7 +35,7 @@ func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archiv
 		return short, err
 	}
 	if archive == nil {
-		if m.Source != FromArchive { // A restore of that one says anyway that it lacks what came later.
+		if m.Source != FromArchive && !short.Unfinished { // A restore of those says anyway that verdicts are missing.
 			short.UnreadArchive, err = m.recordedArchive(ctx, fs, dir, snap)
 		}
 		return short, err
@@ -59,7 +57,7 @@ func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archiv
 	}); err != nil {
 		return short, err
 	}
-	short.ArchiveHasMore, short.ArchiveHistory = !hasEnd, end.History
+	short.ArchiveHasMore = !hasEnd
 	if lists != nil {
 		removals = append(removals, lists.Removals...)
 	}

@@ -289,23 +289,23 @@ func TestNoReturnedEntryIsLostWhenMajoritiesGoOnByPromises(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()
-			var tickets int
-			for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
-				// A proof needs every coordinator, so it is rare unless they are attentive.
-				for _, run := range []struct {
-					spares    int
-					attentive bool
-				}{{0, false}, {0, true}, {1, true}} {
-					s := newServiceWithSpares(t, seed, replicas, run.spares, Config{})
+			for _, run := range []struct {
+				spares    int
+				attentive bool
+			}{{0, false}, {0, true}, {1, true}} {
+				// Each kind of run must reach a proof. That is rare if coordinators go away, so it can take more seeds.
+				var tickets int
+				for i := uint64(0); i < *seeds/4 || tickets == 0 && i < 20; i++ {
+					s := newServiceWithSpares(t, *firstSeed+i, replicas, run.spares, Config{})
 					s.attentive = run.attentive
 					if err := s.suffer(); err != nil {
-						t.Errorf("seed %d with %+v: %v", seed, run, err)
+						t.Errorf("seed %d with %+v: %v", *firstSeed+i, run, err)
 					}
 					tickets += s.tickets
 				}
+				t.Logf("coordinators kept %d tickets with %+v", tickets, run)
+				require.Positive(t, tickets, "%+v", run)
 			}
-			t.Logf("coordinators kept %d tickets", tickets)
-			require.Positive(t, tickets)
 		})
 	}
 }

@@ -108,6 +108,10 @@ func (p phase) over(m *model, firstNew ref, s *state) bool {
 			return false
 		}
 	}
-	recorded := (!m.with(replicasOut) || e.out == p.away) && (!m.with(rosterChanges) || m.with(keepEnrolled) || e.roster == e.listed() && e.roster == m.presentCoordinators())
+	due := m.presentCoordinators()
+	if m.with(keepEnrolled) {
+		due |= s.entries[0].roster
+	}
+	recorded := (!m.with(replicasOut) || e.out == p.away) && (!m.with(rosterChanges) || e.roster == e.listed() && e.roster == due)
 	return last >= firstNew && e.returned && (recorded || !p.lasts)
 }
