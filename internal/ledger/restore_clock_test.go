@@ -16,15 +16,24 @@ import (
 )
 
 func TestARestoreReplacesAForceOnAClockThatWasAhead(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) { restoreAfterAForceOnAClockAhead(t, 0) })
+	simtest.Test(t, func(t *testing.T) {
+		t.Helper()
+		restoreAfterAForceOnAClockAhead(t, 0)
+	})
 }
 
 func TestARestoreReplacesAForceThatOnlyTheNoteOfProgressRemembers(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) { restoreAfterAForceOnAClockAhead(t, 1) })
+	simtest.Test(t, func(t *testing.T) {
+		t.Helper()
+		restoreAfterAForceOnAClockAhead(t, 1)
+	})
 }
 
 func TestASecondRestoreReplacesTheHistoryForWhichTheFirstWasRefused(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) { restoreAfterAForceOnAClockAhead(t, 2) })
+	simtest.Test(t, func(t *testing.T) {
+		t.Helper()
+		restoreAfterAForceOnAClockAhead(t, 2)
+	})
 }
 
 // restoreAfterAForceOnAClockAhead restores on a replica that has lost so many of its two notes of the force.

@@ -250,10 +250,7 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		}
 	}()
 	f(m.node)
-	for !s.lateNotes && len(m.node.out.Commits) > 0 {
-		m.commits, m.node.out.Commits = m.node.out.Commits, nil
-		m.noteCommits(m.node)
-	}
+	s.noteAtOnce(m)
 	out := m.node.Output()
 	m.commits = append(m.commits, out.Commits...)
 	m.writes, m.applies = append(m.writes, out.Writes...), append(m.applies, out.Applies...)
@@ -327,6 +324,13 @@ func (s *sim) deliver() {
 			s.count("fed")
 		}
 		s.on(s.receiver(p), func(n *Node) { n.Receive(p.from, p.message) })
+	}
+}
+
+func (s *sim) noteAtOnce(m *machine) {
+	for !s.lateNotes && len(m.node.out.Commits) > 0 {
+		m.commits, m.node.out.Commits = m.node.out.Commits, nil
+		m.noteCommits(m.node)
 	}
 }
 
