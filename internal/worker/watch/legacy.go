@@ -166,6 +166,9 @@ func (l *legacyMemory) migrated(s *server, x *state.Excuses) *state.Server {
 	for _, p := range l.proofs() {
 		p.AgeMs = max(0, l.CheckedMs-p.AtMs-x.DownMs(p.AtMs, l.CheckedMs))
 		p.LastsMs = lastsMs(p.AtMs)
+		if p.Kind == state.Outside && p.Border != (state.Hash{}) && p.AgeMs > p.LastsMs { // Redraw brings it back under its own border.
+			p.Kind = state.Overruled
+		}
 		if p.AtMs != 0 && m.Stands(&p) {
 			m.Proofs = append(m.Proofs, p)
 		}

@@ -133,6 +133,11 @@ func (h History) outside() (most answer) {
 		case elsewhere:
 			stands = h.until(max(last.AtMs, since[returned].FromMs)).stands(proof)
 		}
+		// It can lapse while another border is in force.
+		replaced := func(v Version) bool { return v.Border != proof.Asked.Border }
+		if slices.ContainsFunc(h.since(proof.AtMs), replaced) && h.stands(proof) != yes {
+			stands = min(maybe, stands)
+		}
 		// Only the latest REJECTED is sure to be kept, and one under a border that was not in force may not have been outside.
 		if h.showed(proof.AtMs, Rejected) || elsewhere && h.now().Border != proof.Asked.Border {
 			stands = min(maybe, stands)

@@ -13,7 +13,7 @@ type Kind string
 // The kinds of proof.
 const (
 	// Outside is a REJECTED. It is Overruled while the server has since been confirmed under other borders only, or is promised
-	// to another region. That flags nothing, until its border returns.
+	// to another region, and after ten intervals if its border has been replaced. That flags nothing, until its border returns.
 	Outside   Kind = "outside"
 	Overruled Kind = "overruled"
 	// Dropped stands for the rejections that there was no room for.
@@ -124,6 +124,11 @@ func (s *Server) ageProofs(down downtime) {
 	s.Proofs = s.Proofs.each(func(p *Proof) bool {
 		workedMs := down.working(max(p.AtMs, s.Pace.HeardMs), s.AtMs)
 		p.AgeMs += min(max(workedMs, 0), Patience*s.Pace.IntervalMs)
+		// A border that has been replaced may have been wrong, and not every honest server can be confirmed.
+		replaced := p.Border != Hash{} && p.Border != s.Border.Hash
+		if p.Kind == Outside && replaced && p.AgeMs > p.LastsMs {
+			p.Kind = Overruled
+		}
 		return s.Stands(p)
 	})
 }

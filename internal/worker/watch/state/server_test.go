@@ -279,3 +279,21 @@ func TestAServerIsNotFlaggedBecauseItsOnlyAnchorIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestARejectionUnderABorderThatWasPutRightLapsesUntilThatReturns(t *testing.T) {
+	s, wrong, right := newScript(), Border{Hash: Hash{1}}, Border{Hash: Hash{2}}
+	check := func(outcome api.Outcome) {
+		s.Take(&Verdict{Outcome: outcome, Asked: Asked{Enrolment: s.Terms.Enrolment, Border: s.Border.Hash}}, &Excuses{})
+	}
+	s.Redraw(wrong)
+	check(api.Rejected)
+	s.Redraw(right)
+	for range ProofLasts + 1 {
+		require.Equal(t, api.StateOutside, s.standing().State)
+		s.wait(minuteMs)
+		check(api.Inconclusive)
+	}
+	require.False(t, s.standing().Flagged())
+	s.Redraw(wrong)
+	require.Equal(t, api.StateOutside, s.standing().State)
+}
