@@ -10,6 +10,8 @@ import (
 type opening struct {
 	// abort ends it. It is nil unless the opening is under way.
 	abort atomic.Pointer[func()]
+	// heard says that the other end has begun to answer the handshake.
+	heard atomic.Bool
 	// abandonedAt bounds one whose end is not told, as when a proxy refuses its tunnel.
 	abandonedAt time.Time
 }

@@ -92,6 +92,9 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 		return nil, err
 	}
 	opens.abortWith(func() { _ = conn.Close() })
+	if known && t.oneURL {
+		conn = heeded{conn, &opens.heard}
+	}
 	return smallHellos{conn}, nil
 }
 
@@ -155,7 +158,8 @@ func (t *transport) do(ctx context.Context, r request) error {
 		TLSHandshakeDone: func(tls.ConnectionState, error) { opens.end() },
 		TLSHandshakeStart: func() {
 			if t.oneURL && !r.spare {
-				go t.openSpares(waiting, r.url)
+				opens.heard.Store(false) // A proxy may have spoken.
+				go t.openSpares(waiting, r.url, opens, time.Since(began))
 			}
 		},
 		GotConn: func(got httptrace.GotConnInfo) {

@@ -22,3 +22,5 @@ With one URL, a plain request whose handshake has taken 2 s now opens two spare 
 The first version cancelled the spares once the call had a connection. On a cluster that sometimes closed the very connection, and failed the call. `TestASpareOutlastsTheWaitThatItEnds` has that.
 
 **Left.** Each hung handshake still costs 2 s or more, which can cost a slot at intervals of about 10 s.
+
+**A fault of that fix,** found by its tester (a model). Spares swamped a link that was only slow: of 60 clients behind 128 kbit/s, up to 29 failed where none had. There are now no spares once the handshake has been answered, and they come later if TCP was slow (`TestAHandshakeThatHasBeenAnsweredGetsNoSpares`).
