@@ -35,10 +35,33 @@ func TestKnownARestartBesideADeadReplicaNeedsEveryCoordinatorsProcess(t *testing
 	}
 }
 
-func TestKnownAVerdictThatIsStrandedOnTwoOfFiveOutlivesARollback(t *testing.T) {
+func TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		outlives := strandedVerdictOutlivesARollback(t, 5, 1, true)
-		knowntest.Fails(t, "k4-stranded-entry", func(t require.TestingT) { require.False(t, outlives) })
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.Client()
+		save(t, c, proposal(c, "north", "ann"))
+		leader, followers := cluster.Roles()
+		putBack, stranded := copyMachines(followers...), proposal(c, "north", "bob")
+		for _, n := range followers {
+			leader.Part(n, true)
+		}
+		cutOff := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "client"), []string{leader.Addr})
+		_, err := cutOff.Save(within(t, 100*time.Millisecond), stranded)
+		require.Error(t, err)
+		cutOff.Close()
+		leader.Kill()
+		other := save(t, c, proposal(c, "north", "cy"))
+		first := save(t, c, stranded)
+		c.Close()
+		putBack()
+		for _, n := range followers {
+			leader.Part(n, false)
+		}
+		leader.Start()
+		second, found, err := cluster.NewClient(identity.Coordinator).Find(patient(t), stranded.ID)
+		require.NoError(t, err)
+		knowntest.Fails(t, "k4-stranded-entry", func(t require.TestingT) { require.False(t, found && second.Seq != first.Seq, "it has two verdicts") })
+		knowntest.Fails(t, "number-used-twice", func(t require.TestingT) { require.NotEqual(t, other.Seq, second.Seq) })
 	})
 }
 

@@ -6,8 +6,11 @@
 
 **Cause.** Numbers jump only after the old tail is applied.
 
-**Fix.** The leader [drops that tail](k4-stranded-entry.md), which says what it costs and what is left. Numbers jump no more often than before.
+**Open.** To number that tail after the jump would sign a returned verdict again with another number, in the case that looks the same.
 
-**Wrong guesses.** To number the tail after the jump would sign a returned verdict again with another number. A jump at every election cures it, but the manual promises none at a failover. A jump only after a possible rollback is too late, since the number's first use follows an ordinary failover.
+A jump at every election was tried, as three lines in `Store.Apply`. It cures this in the test, but not the second verdict. It was not kept: `seq` then jumps at each failover and each roll, which `TestNumbersDoNotJump` and the lab's checks
+of gaps rule out. So this cure is left, at the price of those checks. With an archive, [the backup now stops such a ledger](rollback-of-every-node.md) if it has any of the lost verdicts.
 
-**Test.** `TestALeadersStrandedVerdictDoesNotOutliveARollback`.
+A jump only after a possible rollback is too late, since the number's first use follows an ordinary failover. Having the leader drop that tail [was built, and undone](k4-stranded-entry.md).
+
+**Test.** `TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices` is expected to fail.

@@ -55,7 +55,6 @@ type election struct {
 	votes     map[string]*raftpb.Message
 	nonce     uint64                    // of the recount, or 0
 	recounted map[string]entry.Position // the end of each voter's log
-	standings map[string]standing       // of all that have answered it, with a vote or without
 }
 
 // SetNetwork gives the longest round trip to a voter, and the order in which voters should lead.
@@ -189,28 +188,20 @@ func (n *Node) hearVote(p *peer, m *raftpb.Message) {
 		return
 	}
 	if e.votes[p.name] = m; len(e.votes)+1 >= n.membership.Quorum() {
-		e.nonce, e.recounted, e.standings = n.fresh(), map[string]entry.Position{}, map[string]standing{}
+		e.nonce, e.recounted = n.fresh(), map[string]entry.Position{}
 		n.askVoters()
 	}
 }
 
 func (n *Node) askVoters() {
-	names := slices.Sorted(maps.Keys(n.election.votes))
-	if n.mayBeStranded() {
-		names = slices.DeleteFunc(n.membership.Voters(), func(name string) bool { return name == n.cfg.Name })
-	}
-	for _, name := range names {
+	for _, name := range slices.Sorted(maps.Keys(n.election.votes)) {
 		n.ask(n.peer(name), n.election.nonce)
 	}
 }
 
 func (n *Node) hearRecount(p *peer, m Message) {
 	e := &n.election
-	if e.nonce == 0 || m.nonce != e.nonce {
-		return
-	}
-	e.standings[p.name] = m.standing
-	if e.votes[p.name] == nil {
+	if e.nonce == 0 || m.nonce != e.nonce || e.votes[p.name] == nil {
 		return
 	}
 	e.recounted[p.name] = m.standing.last
@@ -220,15 +211,10 @@ func (n *Node) hearRecount(p *peer, m Message) {
 			sure = append(sure, e.votes[name])
 		}
 	}
-	if len(sure)+1 < n.membership.Quorum() || n.role != raft.StateCandidate || e.term != n.state.Term {
-		return
-	}
-	switch stranded, known := n.strandedFrom(); {
+	switch {
+	case len(sure)+1 < n.membership.Quorum() || n.role != raft.StateCandidate || e.term != n.state.Term:
 	case !n.mayLead():
 		n.setTailAside()
-	case !known:
-	case stranded > 0:
-		n.dropStranded(stranded)
 	default:
 		e.nonce = 0
 		for _, vote := range sure {

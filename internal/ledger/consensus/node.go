@@ -12,7 +12,7 @@
 //   - raiseTerm steps a MsgHeartbeatResp of a higher term, to make it follow that term.
 //   - hearCandidate sends a peer a MsgPreVoteResp that refuses, to tell it the term.
 //   - found steps a MsgApp from a phantom leader, with the first entry.
-//   - setTailAside and dropStranded step such a MsgApp in a term that this replica has won, to replace the end of its log.
+//   - setTailAside steps such a MsgApp in a term that this replica has won, to replace the end of its log.
 //   - commitUpTo steps a MsgHeartbeat from the phantom, to move the commit index.
 //   - startFrom steps a MsgAppResp that refuses the new leader's first append, as the follower is about to.
 //   - storage.Entries returns no entries and no error, to put off an append.
@@ -87,8 +87,6 @@ type Config struct {
 	Remembered entry.View
 	// Progress is that of the last Write, kept in the same place.
 	Progress Progress
-	// Committed is the last of Output.Commits, kept there too.
-	Committed entry.Position
 	// Gap is set if the log ends at damage.
 	Gap Gap
 	// Resume is set if the last run, in this process, ended with that write.
@@ -103,8 +101,6 @@ type Config struct {
 	Enrolled func() ([]string, error)
 	// Promising, if set, reports whether the cluster version lets coordinators promise.
 	Promising func() bool
-	// NotesCommits, if set, reports whether the cluster version has a leader note its commits.
-	NotesCommits func() bool
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -154,7 +150,6 @@ type Node struct {
 	recovery   recovery
 	election   election
 	listing    listing
-	stranding  stranding
 
 	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
 	doubted, commandTerm uint64

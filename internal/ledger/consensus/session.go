@@ -214,7 +214,7 @@ func (n *Node) acknowledge(m *raftpb.Message) {
 
 func (n *Node) sendRaft(m *raftpb.Message) {
 	// Followers apply nothing before the leader has written it, which entriesLost counts on. Only a membership cannot wait.
-	if written := n.stranding.tellable(m.GetTerm(), max(n.durable.Index, n.membershipIndex)); m.GetCommit() > written {
+	if written := max(n.durable.Index, n.membershipIndex); m.GetCommit() > written {
 		m.Commit = &written
 	}
 	switch p, appends := n.member(m.GetTo()), m.GetType() == raftpb.MsgApp; {

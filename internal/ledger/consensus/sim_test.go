@@ -23,12 +23,10 @@ type disk struct {
 	// beyond is the log from its first damaged entry on, and damaged has the indexes of all such.
 	beyond  []*raftpb.Entry
 	damaged []uint64
-	// committed is a leader's note. It goes back with the log, which is the worse case.
-	committed entry.Position
 }
 
 func (d *disk) clone() *disk {
-	return &disk{d.state, slices.Clone(d.entries), d.commit, d.packed, slices.Clone(d.beyond), slices.Clone(d.damaged), d.committed}
+	return &disk{d.state, slices.Clone(d.entries), d.commit, d.packed, slices.Clone(d.beyond), slices.Clone(d.damaged)}
 }
 
 func (d *disk) FirstIndex() (uint64, error) { return d.packed + 1, nil }
@@ -79,7 +77,6 @@ type machine struct {
 	checked     uint64     // how much of its log is known to be the ledger's
 	writes      []Write
 	applies     []Apply
-	commits     []entry.Position
 	transfer    *transfer
 	resume      *Install
 	earlier     *Earlier
@@ -121,8 +118,6 @@ type sim struct {
 
 	// keepProgress spares the notes when disks are lost.
 	keepProgress bool
-	// lateNotes has a leader's notes of commits take time, and notesHang holds them back.
-	lateNotes, notesHang bool
 
 	twins     bool
 	twin      *machine
@@ -169,7 +164,6 @@ func (s *sim) start(m *machine) {
 	cfg := s.rules
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Earlier, m.earlier = m.earlier, nil
-	cfg.NotesCommits, cfg.Committed = func() bool { return true }, m.disk.committed
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	cfg.Rand, cfg.Logger = rand.New(rand.NewPCG(s.rand.Uint64(), 2)), slog.New(slog.DiscardHandler)
 	if s.rand.IntN(2) == 0 { // Otherwise its clock is far behind.
@@ -216,7 +210,7 @@ func (s *sim) crash(m *machine) {
 			break
 		}
 	}
-	m.node, m.writes, m.applies, m.commits, m.frozen = nil, nil, nil, nil, false
+	m.node, m.writes, m.applies, m.frozen = nil, nil, nil, false
 }
 
 // forget restarts a replica on another disk.
@@ -250,9 +244,7 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		}
 	}()
 	f(m.node)
-	s.noteAtOnce(m)
 	out := m.node.Output()
-	m.commits = append(m.commits, out.Commits...)
 	m.writes, m.applies = append(m.writes, out.Writes...), append(m.applies, out.Applies...)
 	for _, message := range out.Messages {
 		// A replica has addresses only for its membership.
@@ -327,23 +319,8 @@ func (s *sim) deliver() {
 	}
 }
 
-func (s *sim) noteAtOnce(m *machine) {
-	for !s.lateNotes && len(m.node.out.Commits) > 0 {
-		m.commits, m.node.out.Commits = m.node.out.Commits, nil
-		m.noteCommits(m.node)
-	}
-}
-
-func (m *machine) noteCommits(n *Node) {
-	m.disk.committed, m.commits = m.commits[len(m.commits)-1], nil
-	n.CommitNoted(m.disk.committed)
-}
-
 // work finishes some of a replica's writes and applies.
 func (s *sim) work(m *machine) {
-	if len(m.commits) > 0 && !s.notesHang && s.rand.IntN(6) == 0 {
-		s.on(m, m.noteCommits)
-	}
 	for len(m.writes) > 0 && !m.frozen && s.now%max(m.slowness, 1) == 0 && s.rand.Float64() >= s.lateness {
 		w := m.writes[0]
 		m.writes = m.writes[1:]

@@ -47,8 +47,6 @@ type Output struct {
 	Messages []Message
 	Writes   []Write
 	Applies  []Apply
-	// Commits are notes of how far this leader has committed. The last is to be kept for Config.Committed, and then passed to CommitNoted.
-	Commits []entry.Position
 	// Reads answer calls of Read.
 	Reads []raft.ReadState
 	// Repair fills Config.Gap. Once it is written, the node is to be started again.
@@ -110,7 +108,6 @@ func (n *Node) drain() {
 			if n.role, n.leader = ready.RaftState, ready.Lead; n.role == raft.StateLeader {
 				n.ledFrom, n.ledAt = n.last.Index+1, n.ticks
 				n.progress.led = max(n.state.Term, ready.GetTerm())
-				n.stranding.beginLead(n.progress.led)
 			}
 		}
 		if !raft.IsEmptyHardState(ready.HardState) {
@@ -128,7 +125,7 @@ func (n *Node) drain() {
 			case m.GetTo() == raft.LocalAppendThread:
 				n.write(m)
 			case m.GetTo() == raft.LocalApplyThread:
-				n.applyOnceNoted(m)
+				n.apply(m)
 			case m.GetType() == raftpb.MsgSnap:
 				n.offer(m)
 			default:
@@ -179,7 +176,6 @@ func (n *Node) write(m *raftpb.Message) {
 		n.unwritten.add(w.Entries, n.last.Index)
 		n.creditFed(w.Entries)
 		n.noteAppended(w.Entries)
-		n.noteProposed(w.Entries)
 		w.last, w.rewrites = n.last, n.unwritten.rewrites
 	} else if len(w.responses) == 0 && n.state == n.written {
 		return // only the commit index moved, and the next entry will carry it

@@ -29,8 +29,9 @@ func (m *Mending) Open(read func(*codec.Reader)) (err error) {
 	return err
 }
 
-// MayBeOld is as for a File.
-func (m *Mending) MayBeOld() bool { return m.file != nil && m.file.MayBeOld() }
+// MayBeOld reports whether the note that Open took may be older than the last that was durable.
+// A damaged slot looks just like a write that was cut short.
+func (m *Mending) MayBeOld() bool { return m.file != nil && m.file.doubtful }
 
 // Write makes a note durable, unless it is the latest already.
 func (m *Mending) Write(note []byte) error { return m.write((*File).Write, note) }

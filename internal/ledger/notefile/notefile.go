@@ -112,10 +112,6 @@ func Open(disk vfs.FS, path string, version byte, log *slog.Logger, read func(*c
 	return f, nil
 }
 
-// MayBeOld reports whether the note that Open took may be older than the last that was durable.
-// A damaged slot looks just like a write that was cut short.
-func (f *File) MayBeOld() bool { return f.doubtful }
-
 // Write makes a note durable, unless it is the latest already.
 func (f *File) Write(note []byte) error {
 	if len(f.note) > 0 && f.note[0] == f.version && bytes.Equal(note, f.note[1:]) {

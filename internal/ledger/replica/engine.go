@@ -46,7 +46,6 @@ type engine struct {
 	preference atomic.Pointer[entry.Entry]
 	view       entry.View // as last saved; the writer owns it
 	progress   progress
-	commits    commits
 	lacks      lacks
 	settling   settling
 	listing    listing
@@ -84,7 +83,7 @@ func newEngine(r *Replica) (*engine, error) {
 	e := &engine{
 		Replica: r, distances: placement.Distances{}, progressed: make(chan struct{}, 1),
 		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](), repaying: semaphore.NewWeighted(1),
-		lookedInArchive: make(chan struct{}), commits: commits{due: newQueue[entry.Position]()},
+		lookedInArchive: make(chan struct{}),
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
 	e.packing.changing = make(longLock, 1)
@@ -113,8 +112,6 @@ func newEngine(r *Replica) (*engine, error) {
 		Applied: applied.Index, Membership: applied.Membership, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
 		Progress: e.progress.noted, Congested: r.peers.congested, Resume: resume, Earlier: r.earlier, Started: time.Unix(0, int64(r.clock.Read().Wall)),
 	}
-	cfg.Committed = e.commits.last()
-	cfg.NotesCommits = func() bool { return notingCommits.On(r.cfg.Identity.Version.Active()) }
 	if r.cfg.Coordinators != nil {
 		cfg.Enrolled = func() ([]string, error) { return r.cfg.Coordinators(e.store.Scan) }
 		cfg.Promising = func() bool { return entry.Promising.On(r.cfg.Identity.Version.Active()) }
@@ -173,7 +170,6 @@ func (e *engine) close() {
 // run gives the node its time, and returns why the engine stopped.
 func (e *engine) run() error {
 	e.users.Go(func() { e.fail(e.writeLoop()) })
-	e.users.Go(func() { e.fail(e.commitsLoop()) })
 	e.users.Go(func() { e.fail(e.applyLoop()) })
 	e.users.Go(func() { e.fail(e.watchSpace()) })
 	e.users.Go(func() { e.fail(e.watchFolder()) })
@@ -244,7 +240,6 @@ func (e *engine) dispatch(out consensus.Output) error {
 	}
 	e.syncs.queued(len(out.Writes))
 	e.writes.push(out.Writes)
-	e.commits.due.push(out.Commits)
 	e.publishList()
 	e.applies.push(out.Applies)
 	e.reads.confirmed(out.Reads)

@@ -44,14 +44,11 @@ func (e *engine) openNotes() (err error) {
 	if e.lacks.file, err = open(LacksFile, lacksVersion, e.lacks.read); err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errCredentials, err), e.progress.file.Close())
 	}
-	if e.commits.file, err = open(CommitsFile, commitsVersion, e.commits.read); err != nil {
-		return errors.Join(fmt.Errorf("%w: %w", errCredentials, err), e.progress.file.Close(), e.lacks.file.Close())
-	}
 	return nil
 }
 
 func (e *engine) closeNotes() error {
-	return errors.Join(e.progress.file.Close(), e.lacks.file.Close(), e.commits.file.Close())
+	return errors.Join(e.progress.file.Close(), e.lacks.file.Close())
 }
 
 func (p *progress) note(next consensus.Progress) error { return p.noteWith(next, p.unplaced) }
