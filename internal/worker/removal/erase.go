@@ -92,8 +92,7 @@ func (s *Service) erase(r *web.Request) (any, error) {
 	if err := decodeSubject(r, &wanted, &wanted.Subject); err != nil {
 		return nil, err
 	}
-	by := r.KeyHash[:catalog.IDDigits]
-	answer, err := r.Change(func(tx *catalog.Tx) (any, error) {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
 		if hold, held := firstHold(tx, r.Tenant, subjectID(r.Tenant, wanted.Subject)); held {
 			return nil, api.Refuse(api.CodeConflict, "that subject has the hold %s, and cannot be erased until that is removed", hold.ID)
 		}
@@ -106,7 +105,7 @@ func (s *Service) erase(r *web.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		erasure.ID, erasure.AtMs, erasure.By = rand.Text(), s.Ledger.NowMs(), by
+		erasure.ID, erasure.AtMs, erasure.By = rand.Text(), s.Ledger.NowMs(), r.KeyHash[:catalog.IDDigits]
 		putErasure(tx, &erasure)
 		// A server's enrolments stay for as long as any of its verdicts may.
 		stay := false
@@ -119,10 +118,6 @@ func (s *Service) erase(r *web.Request) (any, error) {
 		}
 		return describe(&erasure), err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return answer, s.eraseOvertaking(r.Context(), r.Tenant, wanted.Subject, by)
 }
 
 // cover returns an erasure of those of a subject's verdicts that are old enough, with as much of their count as is quick to find.

@@ -2,13 +2,16 @@ package removal
 
 import (
 	"context"
+	"math"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/protocol/challenge"
@@ -26,23 +29,70 @@ func (c counting) Latest(ctx context.Context, q ledger.Query) (ledger.Page, erro
 	return c.Ledger.Latest(ctx, q)
 }
 
-func TestAVerdictThatOvertakesTheErasureOfItsOriginIsErasedToo(t *testing.T) {
-	r := newRig(t)
-	check := func(origin *api.Origin) string {
-		now := ledgertest.Now(r.Client)
-		terms := challenge.Terms{Tenant: "north", Subject: "ann", IssuedMs: now.Ms, Extras: challenge.Extras{Origin: origin}}
-		rec, err := record.New(challenge.New(terms), nil)
-		assert.NoError(t, err)
-		rec.Judgement = record.Judgement{Outcome: api.Inconclusive, Reason: api.ReasonTooFewVerifiers}
-		id := rec.Challenge.ID
-		_, err = r.Save(t.Context(), ledger.Proposal{ID: id, Tenant: "north", Subject: "ann", Epoch: now.Epoch, ExpiresMs: now.Ms + 600_000, Body: rec.Encode()})
-		assert.NoError(t, err)
-		return id.String()
-	}
-	first := &api.Origin{Challenge: check(nil), Within: &api.Circle{RadiusKm: 50}}
-	r.service.Ledger = counting{r, sync.OnceFunc(func() { check(first) })}
+// erasing is a store in which something happens between an erasure's commit and its answer.
+type erasing struct {
+	catalog.Store
+	committed func()
+}
 
-	_, err := r.eraser.Erase(t.Context(), "ann")
-	require.NoError(t, err)
-	require.Zero(t, r.whole(t, "ann"))
+func (e erasing) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
+	rev, err := e.Store.Txn(ctx, txn)
+	if made, _ := txn.Removals(rev); err == nil && len(made) > 0 {
+		e.committed()
+	}
+	return rev, err
+}
+
+// checkAnn saves a verdict with an origin of travel, which may be nil, and returns it as the origin of the next.
+func (r *rig) checkAnn(t *testing.T, origin *api.Origin) *api.Origin {
+	t.Helper()
+	time.Sleep(3 * time.Millisecond)
+	now := ledgertest.Now(r.Client)
+	terms := challenge.Terms{Tenant: "north", Subject: "ann", IssuedMs: now.Ms, Extras: challenge.Extras{Origin: origin}}
+	rec, err := record.New(challenge.New(terms), nil)
+	assert.NoError(t, err)
+	rec.Judgement = record.Judgement{Outcome: api.Inconclusive, Reason: api.ReasonTooFewVerifiers}
+	id := rec.Challenge.ID
+	p := ledger.Proposal{ID: id, Tenant: "north", Subject: "ann", Epoch: now.Epoch, ExpiresMs: now.Ms + 600_000, Body: rec.Encode()}
+	p.CatalogRev = math.MaxUint32 // Its coordinator knows of every erasure.
+	_, err = r.Save(t.Context(), p)
+	assert.NoError(t, err)
+	return &api.Origin{Challenge: id.String(), Within: &api.Circle{RadiusKm: 50}}
+}
+
+// overtake saves a verdict, and has one with that origin saved while the next erasure counts.
+func (r *rig) overtake(t *testing.T) {
+	t.Helper()
+	first := r.checkAnn(t, nil)
+	r.service.Ledger = counting{r, sync.OnceFunc(func() { r.checkAnn(t, first) })}
+}
+
+func TestARequestErasesNothingAfterItsErasureIsSaved(t *testing.T) {
+	t.Parallel()
+	for name, protect := range map[string]func(context.Context, *rig) (any, error){
+		"hold":      func(ctx context.Context, r *rig) (any, error) { return r.holder.Hold(ctx, api.NewHold{Subject: "ann"}) },
+		"least age": func(ctx context.Context, r *rig) (any, error) { return r.holder.SetLeastAge(ctx, 1827) },
+		"neither":   nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var r *rig
+			c, whole := ledgertest.Start(t, 1).Client(), make(chan int, 1)
+			r = newRigOn(t, c, erasing{c, sync.OnceFunc(func() {
+				if protect != nil {
+					_, err := protect(t.Context(), r)
+					assert.NoError(t, err)
+				}
+				r.checkAnn(t, r.checkAnn(t, nil))
+				whole <- r.whole(t, "ann")
+			})})
+			r.overtake(t)
+
+			_, err := r.eraser.Erase(t.Context(), "ann")
+			require.NoError(t, err)
+			left := r.whole(t, "ann")
+			require.Equal(t, <-whole, left)
+			require.GreaterOrEqual(t, left, 2)
+		})
+	}
 }
