@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
 )
 
 func archiveIsDown(context.Context) error { return errors.New("the archive is down") }
@@ -216,5 +218,26 @@ func TestAClonesErasuresLeaveTheListWhenItIsDisowned(t *testing.T) {
 		time.Sleep(mostLost / 2)
 		require.Zero(t, listed())
 		require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))
+	})
+}
+
+func TestTheBackupIsAWitnessUnderAnAuthorityThatTheDisksDoNotKnow(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		lost := s.rollBackEveryNode(new(archiveIsDown))
+		rotated := identitytest.New(t).Issue(identity.Ledger, s.Nodes[0].Name)
+		var replaced int
+		for key, stored := range s.archive.Objects.Range {
+			if name := key.(string); strings.Contains(name, "backup-") {
+				signed, err := rotated.Sign("regioncheck "+name, identity.Unverified(stored.([]byte)))
+				require.NoError(t, err)
+				s.archive.Objects.Store(name, signed)
+				replaced++
+			}
+		}
+		require.Positive(t, replaced)
+		s.archive.Fault.Store(nil)
+		time.Sleep(30 * time.Second)
+		s.requireRefusal(lost)
 	})
 }

@@ -3,6 +3,7 @@ package shipping
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"slices"
 
@@ -34,11 +35,12 @@ func (s series) termOf(elections uint64) uint64 { return s.history.FirstTerm() -
 // CheckLog returns store.ErrParted if what was backed up under the claim has entries that the leader's log lacks.
 func (l Leader) CheckLog(ctx context.Context, claim pack.Claim) error {
 	claimed := series{turn: max(claim.Turn, 1), history: claim.History}
-	return l.checkShipped(ctx, func(o object) bool { return o.compare(claimed) == 0 && (o.file == "" || !o.onlyUpkeep()) })
+	return l.checkShipped(ctx, func(o object) bool { return o.compare(claimed) == 0 && (o.file == "" || !o.onlyUpkeep()) }, nil)
 }
 
 // checkShipped returns store.ErrParted if an object that counts ends with an entry which the leader's log lacks.
-func (l Leader) checkShipped(ctx context.Context, counts func(object) bool) error {
+// One that does not verify is passed over, unless believed is set and accepts it.
+func (l Leader) checkShipped(ctx context.Context, counts func(object) bool, believed func(object, error) bool) error {
 	r := Reader{archive: l.Archive}
 	if err := r.list(ctx); err != nil {
 		return err
@@ -58,13 +60,19 @@ func (l Leader) checkShipped(ctx context.Context, counts func(object) bool) erro
 		case fits:
 			continue
 		}
-		if _, err := readSigned(ctx, l.Archive, l.signers(), o); err == nil {
+		if _, err := readSigned(ctx, l.Archive, l.signers(), o); err == nil || believed != nil && believed(o, err) {
 			return store.ErrParted
 		} else if !errors.Is(err, errUnsound) { // A name alone proves nothing.
 			return err
 		}
 	}
 	return nil
+}
+
+// mayBeLater reports whether an object that failed to verify may be this ledger's own. Disks from before a rotation do not know the next authority.
+func (l Leader) mayBeLater(o object, failure error) bool {
+	_, unknown := errors.AsType[x509.UnknownAuthorityError](failure)
+	return unknown && o.history == entry.HistoryOf(l.Term)
 }
 
 func (o object) stamped() bool { return o.kind == kindPiece && o.rev != 0 }
