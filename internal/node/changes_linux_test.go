@@ -246,3 +246,18 @@ func TestEveryChangeIsLoggedObeysARevocationAndIsMadeOnce(t *testing.T) {
 		require.Equal(t, before, c.state(), "the repeat of %s %s", ch.method, ch.path)
 	}
 }
+
+func TestARepeatedUploadOfZonesGetsItsAnswerThoughTheBorderHasMoved(t *testing.T) {
+	t.Parallel()
+	c := &changer{cluster: start(t, 1, 1, 5), http: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}}
+	defer c.http.CloseIdleConnections()
+	square := func(west int) string {
+		return fmt.Sprintf(`{"type":"Feature","properties":{"name":"all"},"geometry":{"type":"Polygon",`+
+			`"coordinates":[[[%[1]d,9],[%[2]d,9],[%[2]d,11],[%[1]d,11],[%[1]d,9]]]}}`, west, west+2)
+	}
+	c.succeed(change{method: "PUT", path: "/v1/regions/own?centre=10,10", body: square(9)})
+	zones := change{method: "PUT", path: "/v1/regions/own/zones", body: square(9), once: "1"}
+	first := c.succeed(zones)
+	c.succeed(change{method: "PUT", path: "/v1/regions/own?centre=10,51", body: square(50)})
+	assert.JSONEq(t, first, c.succeed(zones))
+}

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -78,7 +79,10 @@ func (s *service) putExclusionZones(r *web.Request) (any, error) {
 		return nil, err
 	}
 	parsed, err := s.parseBody(r, region.Options{Where: query["where"], Layer: query.Get("layer"), NameBy: cmp.Or(query.Get("name_by"), "name")})
-	if err != nil {
+	if p, refused := errors.AsType[*api.Problem](err); refused && (p.Code == api.CodeBadRegion || p.Code == api.CodeUnknownRegion) {
+		// The border may have changed or gone since a first try that succeeded.
+		return r.Change(func(*catalog.Tx) (any, error) { return nil, p })
+	} else if err != nil {
 		return nil, err
 	}
 	stored, err := changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
