@@ -215,6 +215,13 @@ func TestACoordinatorsLookUpsInASlowArchiveEndInTime(t *testing.T) {
 	})
 }
 
+func TestLookUpsThatAreQuickEnoughAloneEndInTimeTogether(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c, old := packInASlowArchive(t, 150*time.Millisecond)
+		require.EqualValues(t, 64*5, floodWithLookUps(t, c, old, 5))
+	})
+}
+
 // In a line that is served in order, each turn would go to a caller who is about to leave.
 func TestAFloodOfSlowLookUpsGetsAsManyAnswersAsThereIsRoomFor(t *testing.T) {
 	t.Parallel()

@@ -36,6 +36,11 @@ func (c *Client) Claim(claim credit.Claim) {
 		var grant credit.Grant
 		r := codec.NewReader(reply)
 		credit.Read(&r, &grant)
+		if overflowing := r.Len() > 0 && r.Bool(); overflowing {
+			c.outbox.mu.Lock()
+			c.outbox.window.Shrink()
+			c.outbox.mu.Unlock()
+		}
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		if err == nil && r.Close() == nil && !sent.Before(all.grantFor) { // If not, the next will do.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 )
 
@@ -49,5 +50,26 @@ func TestALeaderThatDiesBehindAFullLinkIsReplaced(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		require.Greater(t, leadersSoFar(cluster), leaders)
+	})
+}
+
+func TestAChallengeThatIsAboutToExpireOvertakesItsTenantsBacklog(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 1)
+		c := cluster.Client()
+		save(t, c, proposal(c, "north", "ann"))
+		cluster.Leader().Delay(100 * time.Millisecond)
+		backlog := make([]ledger.Proposal, 500)
+		for i := range backlog {
+			backlog[i] = proposal(c, "north", "bob")
+			backlog[i].Body = make([]byte, 2000)
+		}
+		done := make(chan struct{})
+		c.Submit(backlog, func([]ledger.Result) { close(done) })
+		time.Sleep(time.Millisecond)
+		slow := proposal(c, "north", "cat")
+		slow.ExpiresMs = c.NowMs() + 5000
+		require.Less(t, save(t, c, slow).Seq, uint64(len(backlog)/5))
+		<-done
 	})
 }

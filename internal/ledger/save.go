@@ -26,6 +26,8 @@ const (
 	// replyPatience is how long a request is awaited once it is on a connection that lasts. To send its saves again
 	// would only put them on a full link twice.
 	replyPatience = 10 * time.Second
+	// In a backlog, a save whose challenge has less than pressing left goes before its tenant's others, the first to expire first.
+	pressing = 15 * time.Second
 	// requestBytes is the size at which another request is started.
 	requestBytes = 16 << 10
 )
@@ -70,6 +72,15 @@ type outbox struct {
 	waiting  fair.Queue[save]
 	starting bool // a sender is on its way to take them
 	window   window.Window
+}
+
+// add needs the lock.
+func (o *outbox) add(s save, nowMs int64) {
+	if p := &s.proposals[s.index]; p.ExpiresMs-nowMs < pressing.Milliseconds() && o.window.Room() <= 0 {
+		o.waiting.PushAhead(p.Tenant, s, p.ExpiresMs)
+	} else {
+		o.waiting.Push(p.Tenant, s)
+	}
 }
 
 // backlog is how long the oldest save has waited, whoever's turn it is.
@@ -134,12 +145,13 @@ func (c *Client) SaveAll(ctx context.Context, proposals []Proposal) []Result {
 
 func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Result)) {
 	b := &batch{proposals: proposals, results: make([]Result, len(proposals)), done: done, came: time.Now(), until: until}
+	nowMs := c.NowMs()
 	c.outbox.mu.Lock()
 	defer c.outbox.mu.Unlock()
 	valid := 0
 	for i := range proposals {
 		if b.results[i].Err = proposals[i].Check(); b.results[i].Err == nil {
-			c.outbox.waiting.Push(proposals[i].Tenant, save{batch: b, index: i})
+			c.outbox.add(save{batch: b, index: i}, nowMs)
 			valid++
 		}
 	}
@@ -168,6 +180,8 @@ func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now, size := time.Now(), 0
+	// One that has been overtaken for all its life ends in its challenge's turn, and its caller's next try is then sent at once.
+	o.waiting.Promote(func(s save) (int64, bool) { return s.proposals[s.index].ExpiresMs, !now.Before(s.until) })
 	until = o.waiting.Peek().until
 	alive, most := now.Before(until), min(max(o.window.Room(), 1), requestBytes)
 	for o.waiting.Len() > 0 && size < most && now.Before(o.waiting.Peek().until) == alive {

@@ -3,10 +3,11 @@ package fair
 import (
 	"iter"
 	"slices"
+	"sort"
 )
 
-// A Queue holds items whose owners take turns, one item at a time. Each owner's items keep their order.
-// The zero value is ready. It is not safe for concurrent use.
+// A Queue holds items whose owners take turns, one item at a time. Each owner's items keep their order,
+// but for those that are put ahead.// The zero value is ready. It is not safe for concurrent use.
 type Queue[T any] struct {
 	lines map[string]*ownersLine[T]
 	turns []*ownersLine[T] // the next is first, and none is empty
@@ -15,7 +16,23 @@ type Queue[T any] struct {
 
 type ownersLine[T any] struct {
 	owner string
+	ahead []dueItem[T] // by due
 	items []T
+}
+
+type dueItem[T any] struct {
+	item T
+	due  int64
+}
+
+func (l *ownersLine[T]) empty() bool { return len(l.ahead)+len(l.items) == 0 }
+
+// shift takes the first item.
+func shift[T any](items *[]T) T {
+	item := (*items)[0]
+	clear((*items)[:1]) // Its array outlives it.
+	*items = (*items)[1:]
+	return item
 }
 
 // Len counts the items.
@@ -28,7 +45,14 @@ func (q *Queue[T]) Push(owner string, item T) {
 	q.count++
 }
 
-// Return puts at least one item back, before their owner's others.
+// PushAhead adds an item before its owner's others, but for those that were put ahead and are due no later.
+func (q *Queue[T]) PushAhead(owner string, item T, due int64) {
+	l := q.lineOf(owner)
+	l.ahead = slices.Insert(l.ahead, sort.Search(len(l.ahead), func(i int) bool { return l.ahead[i].due > due }), dueItem[T]{item, due})
+	q.count++
+}
+
+// Return puts at least one item back, before those that their owner has pushed.
 func (q *Queue[T]) Return(owner string, items ...T) {
 	l := q.lineOf(owner)
 	l.items = slices.Insert(l.items, 0, items...)
@@ -49,28 +73,49 @@ func (q *Queue[T]) lineOf(owner string) *ownersLine[T] {
 }
 
 // Peek returns what Pop would.
-func (q *Queue[T]) Peek() T { return q.turns[0].items[0] }
+func (q *Queue[T]) Peek() T {
+	if l := q.turns[0]; len(l.ahead) > 0 {
+		return l.ahead[0].item
+	}
+	return q.turns[0].items[0]
+}
 
-// Firsts yields each owner's next item.
+// Firsts yields each owner's next item, and the first that this has overtaken.
 func (q *Queue[T]) Firsts() iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for _, l := range q.turns {
-			if !yield(l.items[0]) {
+			if len(l.ahead) > 0 && !yield(l.ahead[0].item) || len(l.items) > 0 && !yield(l.items[0]) {
 				return
 			}
 		}
 	}
 }
 
+// Promote puts ahead the items that are being overtaken, from each owner's first, for as long as due says so.
+func (q *Queue[T]) Promote(due func(T) (int64, bool)) {
+	for _, l := range q.turns {
+		for len(l.ahead) > 0 && len(l.items) > 0 {
+			at, pressing := due(l.items[0])
+			if !pressing {
+				break
+			}
+			q.count--
+			q.PushAhead(l.owner, shift(&l.items), at)
+		}
+	}
+}
+
 // Pop takes the next item. There must be one.
-func (q *Queue[T]) Pop() T {
+func (q *Queue[T]) Pop() (item T) {
 	l := q.turns[0]
-	item := l.items[0]
-	clear(l.items[:1]) // Its array outlives it.
-	l.items = l.items[1:]
+	if len(l.ahead) > 0 {
+		item = shift(&l.ahead).item
+	} else {
+		item = shift(&l.items)
+	}
 	q.count--
 	switch {
-	case len(l.items) == 0:
+	case l.empty():
 		delete(q.lines, l.owner)
 		q.turns = q.turns[1:]
 	case len(q.turns) > 1:

@@ -17,7 +17,11 @@ const (
 	leastOut = 25_000
 	outFor   = 5 * time.Second
 
-	// Past that it gets so many times what the ledger is known to save, and leastRush asks a second more.
+	// A ledger that is limited has shown its capacity. A tenant gets nothing while it has more challenges out than that
+	// saves in fillsFor, and over leastFill.
+	fillsFor, leastFill = api.ChallengeLife / 2, 2000
+
+	// Past leastOut it gets so many times what the ledger is known to save, and leastRush asks a second more.
 	rush, leastRush = 1.25, 150
 
 	// Each challenge that is submitted vouches for at most so many others of its second having been abandoned.
@@ -49,7 +53,9 @@ type tab struct {
 	issued, submitted int
 	// idle is how many are expected to expire unsubmitted. They cost the ledger nothing.
 	idle int
-	pace *rate.Limiter // nil until too many are out
+	// fills says that they are enough to fill a ledger that is limited.
+	fills bool
+	pace  *rate.Limiter // nil until too many are out
 }
 
 // expire makes room for the cohort of a new second.
@@ -127,11 +133,19 @@ func (o *outstanding) hasRoom(now time.Duration, tenant string, ledger credit.Gr
 	if t == nil {
 		return true
 	}
+	out := float64(t.issued - t.submitted - t.idle)
+	fill := max(ledger.Proven*fillsFor.Seconds(), leastFill)
+	if t.fills { // Those that it has submitted since are still waiting.
+		fill /= 2
+	}
+	if t.fills = ledger.Budget > 0 && out > fill; t.fills {
+		return false
+	}
 	most := max(leastOut, ledger.Proven*outFor.Seconds())
 	if t.pace != nil { // Or each submission would make room for an ask, however long it then waits for its save.
 		most /= 2
 	}
-	if float64(t.issued-t.submitted-t.idle) < most {
+	if out < most {
 		t.pace = nil
 		return true
 	}

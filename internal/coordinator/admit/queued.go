@@ -10,6 +10,9 @@ import (
 // The first answer after a pause takes a few round trips more, on a new connection.
 const reconnectTrips, longestReconnect = 4, 250 * time.Millisecond
 
+// A log that begins a new file makes a few writes in a row. On slow disks that is a long pause, which a light load can sit out.
+const upkeepWrites = 3
+
 // afterStall is how long the leader may take to hear of the present from most coordinators.
 const afterStall = 400 * ms
 
@@ -33,6 +36,7 @@ type queued struct {
 	claimedAt         time.Duration
 	own               credit.Grant
 	silent, waryUntil time.Duration
+	piledUp           int     // work that has arrived since any was served
 	due               float64 // admitted asks a second whose work would be arriving now
 	total             float64 // work a second that it serves, whoever sends it
 }
@@ -47,12 +51,21 @@ func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
 			q.leader.Claim(q.claim)
 		}
 	}
-	stalled := q.silent > credit.LongestPause+min(reconnectTrips*min(q.own.Floor, q.own.Wait), longestReconnect)
+	stalled := q.silent > q.longestSilence()
 	if stalled {
 		q.waryUntil = now + afterStall
 		q.bank.Stalled()
 	}
 	return q.choose(now), stalled
+}
+
+// longestSilence is how long the resource may serve nothing before it counts as stalled.
+func (q *queued) longestSilence() time.Duration {
+	more := min(reconnectTrips*min(q.own.Floor, q.own.Wait), longestReconnect)
+	if q.piledUp <= leastRush {
+		more = max(more, min(upkeepWrites*q.claim.Wait, credit.LongestBacklog-credit.LongestPause))
+	}
+	return credit.LongestPause + more
 }
 
 func (q *queued) choose(now time.Duration) credit.Grant {
@@ -72,6 +85,7 @@ func (q *queued) measure(now time.Duration, u use) {
 	r, c := q.read(), &q.claim
 	q.silent = r.Silent
 	q.total = r.Total
+	q.piledUp = r.Arrived
 	switch {
 	case r.Served > 0 && r.Span > 0:
 		arrived, long := float64(r.Arrived)/r.Span.Seconds(), 700*ms+2*u.lag

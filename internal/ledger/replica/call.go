@@ -13,8 +13,8 @@ import (
 const (
 	// maxPages bounds the large replies that one connection's readers of a lane take at once.
 	maxPages = 4
-	// maxLookups is the same for look-ups in packs, which mostly wait for the archive.
-	maxLookups = 16
+	// maxLookups is the same for look-ups in packs, which mostly wait for the archive. While they do, extraLookups more may begin.
+	maxLookups, extraLookups = 16, 48
 	// pageWait keeps reads from piling up to maxRequests behind a few that wait for the archive.
 	pageWait = 9 * time.Second
 	// A lane is served in order while its waits are under these. A page's reader gives up after 10 s, and a look-up's after 1.5.
@@ -37,7 +37,7 @@ var (
 func (l lane) newPlaces() *places {
 	switch l {
 	case lookupLane:
-		return &places{free: maxLookups, tooLong: lookupsInOrder}
+		return &places{free: maxLookups, extra: extraLookups, tooLong: lookupsInOrder}
 	case foundLane:
 		return &places{free: maxPages, tooLong: lookupsInOrder}
 	}

@@ -11,11 +11,17 @@ import (
 // long, and then serves the last first. In order, each place would go to a caller who leaves before it is answered.
 type places struct {
 	tooLong time.Duration
+	// extra places are given out while the cores are not crowded, since the holders then wait for something else.
+	extra int
 
-	mu      sync.Mutex
-	free    int
-	waiting []*waiter
+	mu        sync.Mutex
+	free      int // negative while extra ones are held
+	crowdedAt time.Time
+	waiting   []*waiter
 }
+
+// The cores are crowded for crowdedFor after a step, which needs a few milliseconds, has taken slowStep.
+const slowStep, crowdedFor = 100 * time.Millisecond, 2 * time.Second
 
 type waiter struct {
 	since  time.Time
@@ -55,16 +61,28 @@ func (p *places) giveBack() {
 	p.giveOut()
 }
 
+// noteStep takes how long a holder's step on the spare cores took.
+func (p *places) noteStep(took time.Duration) {
+	if took >= slowStep {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.crowdedAt = time.Now()
+	}
+}
+
+func (p *places) hasRoom() bool {
+	return p.free > 0 || p.free > -p.extra && time.Since(p.crowdedAt) > crowdedFor
+}
+
 // giveOut needs the lock.
 func (p *places) giveOut() {
-	if p.free == 0 || len(p.waiting) == 0 {
-		return
+	for len(p.waiting) > 0 && p.hasRoom() {
+		next := 0
+		if time.Since(p.waiting[0].since) > p.tooLong {
+			next = len(p.waiting) - 1
+		}
+		p.free--
+		close(p.waiting[next].placed)
+		p.waiting = slices.Delete(p.waiting, next, next+1)
 	}
-	next := 0
-	if time.Since(p.waiting[0].since) > p.tooLong {
-		next = len(p.waiting) - 1
-	}
-	p.free--
-	close(p.waiting[next].placed)
-	p.waiting = slices.Delete(p.waiting, next, next+1)
 }

@@ -26,7 +26,8 @@ func (m *measurements) late(now time.Time) time.Duration {
 func (r *Replica) steerReads() {
 	for ticks := time.Tick(throttle.Every); ; {
 		select {
-		case <-ticks:
+		case due := <-ticks:
+			r.throttle.Overslept(time.Since(due))
 		case <-r.ctx.Done():
 			return
 		}

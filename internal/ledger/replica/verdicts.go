@@ -77,7 +77,11 @@ func (e *engine) head(_ *call, tenant []byte) ([]byte, error) {
 
 // readsFor returns reads that take a tenant's turns at the spare cores, and end when their caller leaves.
 func (e *engine) readsFor(c *call, tenant string) store.Reads {
-	return e.store.ReadsUntil(spare.For(c.ctx, tenant))
+	ctx := c.ctx
+	if c.held != nil {
+		ctx = spare.Reporting(ctx, c.held.noteStep)
+	}
+	return e.store.ReadsUntil(spare.For(ctx, tenant))
 }
 
 func decodeQuery(request []byte) (entry.Query, error) {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -28,8 +29,18 @@ func For(ctx context.Context, owner string) context.Context {
 	return context.WithValue(ctx, ownerKey{}, owner)
 }
 
+type reportKey struct{}
+
+// Reporting returns a context whose steps say how long each took, with its wait for a turn.
+func Reporting(ctx context.Context, took func(time.Duration)) context.Context {
+	return context.WithValue(ctx, reportKey{}, took)
+}
+
 // Do runs a step in its owner's turn, unless the context ends first. A step must not wait for the network, a lock or another step.
 func Do(ctx context.Context, step func()) error {
+	if took, reports := ctx.Value(reportKey{}).(func(time.Duration)); reports {
+		defer func(began time.Time) { took(time.Since(began)) }(time.Now())
+	}
 	own, known := owners.Load(ctx.Value(ownerKey{}))
 	if !known {
 		own, _ = owners.LoadOrStore(ctx.Value(ownerKey{}), semaphore.NewWeighted(int64(Cores)))

@@ -26,6 +26,10 @@ const (
 	clearSteps = 20
 	// burst is how much of the rate may go at once. An owner takes one of its turns before the next.
 	burst, turns = 50 * time.Millisecond, 10
+	// On starved cores a ping waits for one about so many times. A sleep counts for at most longestSleep, since a longer one is a pause.
+	wakeUps, longestSleep = 6, 50 * time.Millisecond
+	// The wait for a core is a mean of about so many steps. It excuses at most mostExcused, which is less than brings an election.
+	sleepSteps, mostExcused = 10, 100 * time.Millisecond
 	// leastPage is in bytes.
 	leastPage = 16 << 10
 )
@@ -39,6 +43,8 @@ type Throttle struct {
 	waiting int  // owners
 	binding bool // since the last step
 	wary    int  // steps with no queue that must pass before the rate doubles
+	// coreWait is how long this process has lately waited for a core.
+	coreWait time.Duration
 }
 
 // New returns a throttle that has seen no queue.
@@ -46,11 +52,19 @@ func New() *Throttle {
 	return &Throttle{bytes: rate.NewLimiter(usualRate, int(usualRate*burst.Seconds()))}
 }
 
+// Overslept takes how late the caller woke for a step. What pings and saves wait for a core says nothing of the link.
+func (t *Throttle) Overslept(by time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.coreWait += (min(by, longestSleep) - t.coreWait) / sleepSteps
+}
+
 // Steer takes the time that saves or pings now spend in queues, and the bytes sent to followers since the last call.
 func (t *Throttle) Steer(queue time.Duration, replicated uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	limit := float64(t.bytes.Limit())
+	queue -= min(wakeUps*t.coreWait, mostExcused)
 	switch t.wary = max(t.wary-1, 0); {
 	case queue > tolerated:
 		limit, t.wary = limit/(1+queue.Seconds()/tolerated.Seconds()), clearSteps

@@ -63,3 +63,16 @@ func TestTheRateRisesOnAFreeLinkOnlyWhileItIsUsed(t *testing.T) {
 		assert.Greater(t, link.Page(), 2<<20)
 	})
 }
+
+func TestWaitsForACoreAreNoQueueOnTheLink(t *testing.T) {
+	pageAfter := func(longest time.Duration) int {
+		link := throttle.New()
+		for step := range 100 {
+			link.Overslept(10 * time.Millisecond)
+			link.Steer(longest*time.Duration(step%5)/4, 0)
+		}
+		return link.Page()
+	}
+	assert.Equal(t, throttle.New().Page(), pageAfter(50*time.Millisecond))
+	assert.Equal(t, 16<<10, pageAfter(200*time.Millisecond))
+}

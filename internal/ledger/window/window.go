@@ -45,7 +45,13 @@ func (w *Window) Room() int {
 func (w *Window) Take(bytes int) { w.open += bytes }
 
 // Drop ends a request that got no answer. The window starts small again, so that a new leader gets no burst.
-func (w *Window) Drop(bytes int) { w.open, w.size, w.goal = w.open-bytes, 0, 0 }
+func (w *Window) Drop(bytes int) {
+	w.open -= bytes
+	w.Shrink()
+}
+
+// Shrink has the window start small again.
+func (w *Window) Shrink() { w.size, w.goal = 0, 0 }
 
 // Answer ends a request, of which so many bytes were saved. The rest were repeats, which cost the ledger far less.
 func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
