@@ -1,6 +1,6 @@
 # A longer lease on a full link
 
-**Not kept.** Commit 35fd2410 has it. One developer (a model) tried it.
+**Not kept,** but [another form of it was](bugs/capacity-falls.md#where-the-queue-stood). Commit 35fd2410 has it. One developer (a model) tried it.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A fall in the ledger's capacity ends in a collapse
 
-**Found by** an independent tester (a model) of overload. **Open.**
+**Found by** an independent tester (a model) of overload. **[Fixed](#where-the-queue-stood) for a link that drops packets, and open for other falls.**
 
 **How it shows.** Under 3,000 checks a second, the replicas' links fall to what carries 600. For 50 s or more there are waits of up to 41 s, elections and expired challenges.
 
@@ -26,7 +26,7 @@ Cutting the window to a quarter, or at 250 ms, starved TCP's ramp on a longer ro
 
 Neither was kept. The last holds here, but refuses asks for a pause or a longer route, so four of the simulation's tests fail. Both give up the spreading that a longer route needs. The longer wait for a request was not tried alone.
 
-**What is left,** by reading and not traced. With almost every ask refused, the link still carried only about 100 verdicts a second.
+**What was left,** by reading and not traced. With almost every ask refused, the link still carried only about 100 verdicts a second.
 
 - A request that is given up after 2 s opens the window while its entries still wait at the leader, and its saves are proposed again.
 - Every caller that was told to come back needs a look-up, whose reply shares the full link, and which admission does not see.
@@ -36,4 +36,25 @@ Neither was kept. The last holds here, but refuses asks for a pause or a longer 
 
 [A longer lease](../longer-lease.md) ended the elections and not the waits, and was not kept.
 
-**Test.** `lab/known/capacity-falls.sh` is expected to fail.
+## Where the queue stood
+
+A developer (a model) read every socket's counters four times a second, while the links fell to 300 kB/s under 1,000 checks a second.
+The leader's sockets held 130 to 270 kB for each follower, and the link queues 75 kB. A third or more of the bytes were being sent again, and a connection often delivered nothing for half a second.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Waits cannot tell a full link from a longer route for 2 s. The kernel's count of resent bytes can in about 0.5 s | A leader whose link overflows has the bank drain at once | `TestOnlyAQueueThatDropsMuchOverflows`, `TestAWaitIsLimitedAtOnceIfTheResourceOverflows` |
+| The repair of one loss outlasts a lease | A replica behind a queue of over 50 ms may be silent for four times that more, up to 1 s | `TestALeaderOutlastsTheRepairOfALossOnAFullLink` |
+| Heartbeats, which every look-up needs, waited behind all entries | They overtake entries, and a socket holds 16 KiB unsent where it held 64 | `TestAHeartbeatOvertakesABacklogOfEntries` |
+| Every late check needs a look-up, and a coordinator made 64 at once | Those that finish a check have 1,024 turns of their own | `TestALateVerdictDoesNotWaitForOthersLookUps` |
+| The full link was spread over eight connections | Not within 10 s of an overflow | Only the real cluster |
+| The coordinators' windows followed the queue that they had made | From cluster version 3, a grant says that the link overflows, and the window starts small | `TestAWindowThatIsToldOfAnOverflowStartsSmall`. The flag itself only on the real cluster |
+
+The first five were measured only together. The p99 fell from 16.0 s with 8 new leaders, and 11.7 s with 2, to 3.0 s with none.
+
+**Wrong guess.** That the bank could foresee the wait, as its rise times arrivals over saves. Four of the simulation's tests then refused asks, since a window that is opening looks the same.
+
+**Cost.** A leader that freezes behind a queue, or within 20 s after its route has grown, is replaced up to 1 s later. A leader in that state takes twice as long to step down. One whose connections close is replaced as fast as before.
+
+**Open.** A fall that drops no packets, as behind a deep buffer or a proxy, or in a disk's speed, is still refused only after about 2 s. Only Linux counts resent bytes.
+`TestKnownAFallThatLosesNoPacketsIsRefusedLate` is expected to fail. After a fall the budget also swings for about half a minute, with waits of up to 0.9 s, so `lab/known/capacity-falls.sh` is near its limit and stays.

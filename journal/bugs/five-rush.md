@@ -38,3 +38,5 @@ One developer (a model) ran six clusters at once. The last row ran later, beside
 After a route grew, 58 to 65% were served, for 99%.
 
 **Next.** Wait that long only after a stall, in which nothing was served. The bug has no case in `lab/known`.
+
+**Since [the fixes of a full link](capacity-falls.md#where-the-queue-stood)** the script has held. Its own cause was not traced, and too few runs were made to call it cured.

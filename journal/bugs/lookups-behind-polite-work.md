@@ -40,3 +40,15 @@ A second reader (a model) asked for the old figure, and it still collapsed. So t
 A cure must give a place back while its look-up waits for the archive.
 
 The drill `archive` also failed again, with about five runnable threads for each core. Its load had ended, and an export of 12 MB took five minutes. That is the throttle's least rate, so pings that wait for a core are probably the drill's real cause, and not look-ups.
+
+## Both are fixed
+
+Another developer (a model) took up those two.
+
+**Slow look-ups.** The lane has 48 more places, unless a look-up's step on the spare cores has lately taken 100 ms. `TestLookUpsThatAreQuickEnoughAloneEndInTimeTogether` is now an ordinary test, with its old figure.
+`TestExtraPlacesAreKeptBackWhileTheCoresAreCrowded` has the other side.
+
+**The throttle.** A cluster ran on two cores beside 40 busy loops, and its leader logged each step. One ping in seven was 30 to 50 ms late, and each of those halved the rate. The leader's own timer was about 10 ms late on average.
+Six times that mean, up to 100 ms, is now taken off the queue (`TestWaitsForACoreAreNoQueueOnTheLink`). Four exports of 12 s got 1.2 to 4.3 MB before, and 7.7 to 12.4 MB after.
+
+**Cost.** On starved cores, reads may put up to 100 ms more on a full link. The leader cannot see that only its followers are starved.

@@ -18,7 +18,23 @@ and almost nothing while saves queue. The 25,000 lets two coordinators that have
 
 **Cost.** A tenant whose provers are slow, or mostly leave, is refused if it jumps to thousands a second on a ledger that has not yet shown that rate.
 
-**What is left.** The first 25,000 still overfill so thin a link: waits reach 10 s for every tenant, the lead can move, and a caller who was told to come back may need over 40 s to collect a saved verdict.
-The bound is for each tenant, and tenants do not take turns in the outbox.
-
 **Tests.** `TestARushOfSlowProversIsHeldToWhatTheLedgerCanSave`, and the others in `outstanding_test.go`.
+
+## The first 25,000
+
+They still overfilled so thin a link. A developer (a model) found two more causes, beside [those of a full link](capacity-falls.md#where-the-queue-stood).
+
+| Cause | Fix | Test |
+|---|---|---|
+| The bank takes asks that have brought no save yet for abandoned, so its budget was several times the capacity | While the ledger is limited, a tenant with over 15 s of its saves unsubmitted gets no more, until half are in | `TestSlowProversGetNoMoreOnceTheLedgerHasShownThatTheyFillIt` |
+| Saves are given up after 5 s and come back, so a long backlog was saved in no order, and the oldest challenges expired | Within a tenant, those with under 15 s left go first, by their expiry | `TestAChallengeThatIsAboutToExpireOvertakesItsTenantsBacklog` |
+
+| 2,500 asks a second for 20 s | Issued | With no verdict | A small tenant's p99 | New leaders |
+|---|---|---|---|---|
+| The first five fixes of a full link | 30,424 | 1,813 | 6.6 s | 0 |
+| These two, with no wait for half | 25,961 | 77 | 4.4 s | 0 |
+| That wait, and the smaller window. Two runs | 22,772 and 22,368 | 0 and 0 | 1.2 and 1.8 s | 0 |
+
+**Cost.** On a full ledger, a tenant whose provers take over 15 s gets less than its share.
+
+**What is left.** The rushing tenant's own checks wait for up to 20 s. Its challenges are issued before the first is submitted, so a faster rush or a thinner link can still let some expire. [A lower bound refuses loads that fit](unsubmitted-refusals.md).

@@ -10,7 +10,7 @@ import (
 // The first answer after a pause takes a few round trips more, on a new connection.
 const reconnectTrips, longestReconnect = 4, 250 * time.Millisecond
 
-// A log that begins a new file makes a few writes in a row. On slow disks that is a long pause, which a light load can sit out.
+// Now and then a save waits for a few writes in a row. On slow disks that is a long pause, which a light load can sit out.
 const upkeepWrites = 3
 
 // afterStall is how long the leader may take to hear of the present from most coordinators.

@@ -89,3 +89,11 @@ func TestTheWindowDoesNotLeap(t *testing.T) {
 	w.Answer(start.Add(1300*time.Millisecond), start.Add(1600*time.Millisecond), request, request)
 	require.LessOrEqual(t, w.Room(), before+(2*growth+1)*request)
 }
+
+func TestAWindowThatIsToldOfAnOverflowStartsSmall(t *testing.T) {
+	var w Window
+	play(&w, time.Now(), 3*time.Second, 200*time.Millisecond)
+	require.Greater(t, w.Room(), 10*(least+extra))
+	w.Shrink()
+	require.Equal(t, least+extra, w.Room())
+}
