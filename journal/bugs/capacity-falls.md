@@ -57,4 +57,4 @@ The first five were measured only together. The p99 fell from 16.0 s with 8 new 
 **Cost.** A leader that freezes behind a queue, or within 20 s after its route has grown, is replaced up to 1 s later. A leader in that state takes twice as long to step down. One whose connections close is replaced as fast as before.
 
 **Open.** A fall that drops no packets, as behind a deep buffer or a proxy, or in a disk's speed, is still refused only after about 2 s. Only Linux counts resent bytes.
-`TestKnownAFallThatLosesNoPacketsIsRefusedLate` is expected to fail. After a fall the budget also swings for about half a minute, with waits of up to 0.9 s, so `lab/known/capacity-falls.sh` is near its limit and stays.
+`TestKnownAFallThatLosesNoPacketsIsRefusedLate` is expected to fail. After a fall the budget also swings for about half a minute, with waits of up to 0.9 s, so `lab/known/capacity-falls.sh` stays. Of two runs of that load, one held, and one had a late election.

@@ -41,7 +41,7 @@ A cure must give a place back while its look-up waits for the archive.
 
 The drill `archive` also failed again, with about five runnable threads for each core. Its load had ended, and an export of 12 MB took five minutes. That is the throttle's least rate, so pings that wait for a core are probably the drill's real cause, and not look-ups.
 
-## Both are fixed
+## Two more fixes
 
 Another developer (a model) took up those two.
 
@@ -52,3 +52,5 @@ Another developer (a model) took up those two.
 Six times that mean, up to 100 ms, is now taken off the queue (`TestWaitsForACoreAreNoQueueOnTheLink`). Four exports of 12 s got 1.2 to 4.3 MB before, and 7.7 to 12.4 MB after.
 
 **Cost.** On starved cores, reads may put up to 100 ms more on a full link. The leader cannot see that only its followers are starved.
+
+**Still open.** With both fixes, `archive` and `mixed` each ran out of time on three cores of a busy host. In `archive`, 20,585 reads went unanswered and an export got 2 MB in about five minutes. That was not traced.
