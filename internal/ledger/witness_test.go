@@ -14,6 +14,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -88,6 +89,42 @@ func TestARollbackIsNotServedWhileTheArchiveFails(t *testing.T) {
 			s.requireRefusal(lost)
 		})
 	}
+}
+
+func TestALeaderThatAloneLacksTheArchiveYieldsInANewEpoch(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		s.save("ann")
+		time.Sleep(mostLost)
+		refusing := &packtest.Archive{}
+		refusing.Fault.Store(new(archiveIsDown))
+		for _, refused := range s.Nodes {
+			ledgertest.PowerCut(100, s.Nodes...)
+			for _, n := range s.Nodes {
+				if n.Archive = s.archive; n == refused {
+					n.Archive = refusing
+				}
+				n.Start()
+			}
+			_, err := s.NewClient(identity.Coordinator).Head(within(t, time.Minute), "north")
+			require.NoError(t, err, refused.Name)
+		}
+	})
+}
+
+func TestTheBackupStopsALedgerThatHasLostOnlyARecordedChange(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		kept := s.save("ann")
+		time.Sleep(mostLost)
+		putBack := copyMachines(s.Nodes...)
+		_, err := s.Client().Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "change/north/1", Value: []byte("{}")}}})
+		require.NoError(t, err)
+		time.Sleep(mostLost)
+		s.Client().Close()
+		putBack()
+		s.requireRefusal(kept)
+	})
 }
 
 func TestALedgerThatWaitsForItsArchiveServesOnceThatAnswersOrIsLeftOut(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -56,15 +57,16 @@ func (d *drill) joinLists() (file string) {
 }
 
 // recovery gives `restore` or `recover` as the runbook has it, and again with --accept-loss if it exits with 3.
-// It must do so if it would set verdicts aside, and must not for a backup that a leader confirmed.
+// It must do so if it would set verdicts aside, and must not for a backup that a leader confirmed, unless it is not given the ledger's archive.
 func (d *drill) recovery(command, backup string, args ...string) []byte {
 	setsAside := d.leaderless && d.hasNewSetAside(backup)
 	args = slices.Concat([]string{command, backup, "--json"}, args)
 	printed, err := d.site.command(d.ctx, nil, args...)
 	exit, ended := errors.AsType[*exec.ExitError](err)
 	refused := ended && exit.ExitCode() == 3
+	lacksArchive := refused && d.site.bucket != nil && !slices.Contains(args, "--archive") && strings.Contains(err.Error(), "had the archive "+d.site.bucket.url)
 	if setsAside || !d.leaderless {
-		d.observe(command+" needs --accept-loss only to set verdicts aside", refused == setsAside, err)
+		d.observe(command+" needs --accept-loss only to set verdicts aside, or to go without its archive", refused == (setsAside || lacksArchive), err)
 	}
 	if refused {
 		return d.run(append(args, "--accept-loss")...)

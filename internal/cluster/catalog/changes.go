@@ -9,11 +9,12 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/api"
+	"regioncheck/internal/ledger/entry"
 )
 
 var (
 	// changes are kept by changeID. Each is saved in one step with what it tells of.
-	changes = NewBulk[api.Change]("change").Unlisted()
+	changes = NewBulk[api.Change](entry.ChangeKind).Unlisted()
 	// changeCounts are kept by tenant and a slash. Every recorded change depends on its count, so none is numbered twice.
 	changeCounts = NewKind[uint64]("changecount").Unlisted()
 )

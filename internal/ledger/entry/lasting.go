@@ -126,6 +126,14 @@ func (t Txn) List() (list List, err error) {
 // Lists reports whether the Txn adds to the replicas' lists.
 func (t Txn) Lists() bool { return slices.ContainsFunc(t.Put, listed) }
 
+// ChangeKind is that of the catalog's records of who changed what.
+const ChangeKind = "change"
+
+// Requested reports whether the Txn records a change that somebody asked for.
+func (t Txn) Requested() bool {
+	return slices.ContainsFunc(t.Put, func(kv KV) bool { return strings.HasPrefix(kv.Key, ChangeKind+"/") })
+}
+
 // AwaitsList reports whether the Txn may be answered only once the leader's list is up to date.
 func (t Txn) AwaitsList() bool {
 	return t.Lists() || slices.Contains(t.If, Cond{Key: AwaitListKey})

@@ -94,6 +94,9 @@ func (e *engine) witnessLoop() {
 		if err := e.compareWithBackup(); err != nil { // The archive's other chores report its failures.
 			e.cfg.Log.Debug("the backup has not vouched for the log", "error", err)
 			pause = behindPause
+			if e.awaitsWitness() { // Another replica may reach the archive.
+				e.yieldToLister()
+			}
 		}
 	}
 }

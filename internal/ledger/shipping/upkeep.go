@@ -19,7 +19,7 @@ func isUpkeep(e *raftpb.Entry) bool {
 		return len(e.GetData()) == 0
 	case command.Kind == entry.KindTxn:
 		txn, _, err := entry.DecodeTxn(command.Payload)
-		return err == nil && !txn.Lists()
+		return err == nil && !txn.Lists() && !txn.Requested()
 	}
 	return command.Kind == entry.KindEpoch || command.Kind.Saves() && len(command.Payload) == 0
 }
