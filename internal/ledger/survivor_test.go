@@ -72,3 +72,40 @@ func TestARestoreSetsAsideWhatAProofGaveUp(t *testing.T) {
 		require.Equal(t, 1, restored.SetAside)
 	})
 }
+
+// One coordinator's last mark from before a proof says nothing of what another had returned by then.
+func TestARestoreKeepsAppliedVerdictsUnlessEveryCoordinatorsMarksDisownThem(t *testing.T) {
+	for name, replaced := range map[string]bool{"their coordinator is lost": false, "it has only later marks": true} {
+		simtest.Run(t, name, func(t *testing.T) {
+			cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+			leader, followers := cluster.Roles()
+			other := cluster.Authority.Issue(identity.Coordinator, "other")
+			lost := ledger.NewClient(other, []string{leader.Addr})
+			save(t, lost, proposal(coordinator, "north", "bob"))
+			lost.Close()
+			ledgertest.PowerCut(100, leader, followers[0])
+			followers[0].Start()
+			save(t, coordinator, proposal(coordinator, "north", "cy"))
+			if replaced {
+				fresh := ledger.NewClient(other, []string{leader.Addr, followers[0].Addr, followers[1].Addr})
+				defer fresh.Close()
+				_, err := fresh.Head(patient(t), "north")
+				require.NoError(t, err)
+			}
+			ledgertest.PowerCut(0, followers...)
+			leader.Coordinators = []string{"client", "other"}
+			leader.Start()
+			cluster.NewClient(identity.Coordinator).Require(lost.Mark()) // makes the survivor apply again what it had applied
+			time.Sleep(3 * time.Second)
+
+			tape := vfs.NewMem()
+			taken, err := backup.TakeSurvivors(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+			require.NoError(t, err)
+			leader.Wipe()
+			restored, err := restore(t, tape, leader)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, restored.Verdicts)
+			require.Equal(t, []string{"other"}, taken.Unheard)
+		})
+	}
+}

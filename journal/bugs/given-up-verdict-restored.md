@@ -10,6 +10,6 @@
 
 **Cost.** The survivor cannot tell whether the proof kept those entries, so they are set aside, with `--accept-loss`, even if it did.
 
-**What is left.** It takes a running coordinator whose marks reach back to before the proof, and entries that the survivor has not packed.
+**What is left.** The fix needs [every coordinator](stale-mark-sets-returned-verdicts-aside.md) to run, with marks that reach back to before the proof, and entries that the survivor has not packed.
 
 **Test.** `TestARestoreSetsAsideWhatAProofGaveUp`.

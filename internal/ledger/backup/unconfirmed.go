@@ -95,7 +95,10 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 	if t.Complete {
 		t.manifest.DoubtedAfter = 0
 	} else if t.front.DoubtedAfter > 0 {
-		t.manifest.DoubtedAfter, t.manifest.Unheard = t.front.DoubtedAfter, t.front.Unheard
+		// A coordinator that is not heard may have returned the entries that the others' marks leave in doubt.
+		if t.manifest.Unheard = t.front.Unheard; len(t.front.Unheard) == 0 {
+			t.manifest.DoubtedAfter = t.front.DoubtedAfter
+		}
 	}
 	t.Unheard = t.manifest.Unheard
 	if err := t.manifest.write(t.fs, t.dir); err != nil {

@@ -17,15 +17,15 @@ const heardTicks = 80
 // A hearing is the last time that a coordinator told its marks.
 type hearing struct {
 	tick int
-	// log is where the log ended, and mark the latest entry that the coordinator knew to be committed.
-	log, mark entry.Position
+	// log is where the log ended, and mark the latest entry that the coordinator knew to be committed. oldest is its first mark.
+	log, mark, oldest entry.Position
 }
 
 // NoteHeard follows a coordinator's marks, in the same turn. One that has none of its own has lost them, or has yet to read them.
 func (n *Node) NoteHeard(coordinator string, own []entry.Mark) {
 	n.weighAgainstProof(own)
 	if len(own) > 0 && n.leader == raft.None && !n.installing && n.durable == n.last && n.speaksForTail(own) {
-		n.heard[coordinator] = hearing{tick: n.ticks, log: n.last, mark: own[len(own)-1].Position}
+		n.heard[coordinator] = hearing{tick: n.ticks, log: n.last, mark: own[len(own)-1].Position, oldest: own[0].Position}
 	}
 }
 
@@ -81,12 +81,15 @@ func (n *Node) enrolledExcept(excused func(coordinator string) bool) ([]string, 
 	return slices.DeleteFunc(slices.Clone(names), excused), err
 }
 
-// Unheard names the coordinators whose marks might confirm entries that this replica has not applied.
+// Unheard names the coordinators whose marks might confirm entries that this replica has not applied, or that a proof left in doubt.
 func (n *Node) Unheard() ([]string, error) {
 	if n.leader != raft.None || n.recovery.diverged {
 		return nil, nil
 	}
-	return n.enrolledExcept(func(name string) bool { return n.heardSince(name, -1) && n.hasTakenMarks() })
+	return n.enrolledExcept(func(name string) bool {
+		tooLate := n.DoubtedAfter() > 0 && n.followsProof(n.heard[name].oldest)
+		return n.heardSince(name, -1) && n.hasTakenMarks() && !tooLate
+	})
 }
 
 // hasTakenMarks reports whether all is applied that the marks heard so far confirm.
