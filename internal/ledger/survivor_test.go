@@ -81,6 +81,7 @@ func TestARestoreKeepsAppliedVerdictsUnlessEveryCoordinatorsMarksDisownThem(t *t
 			leader, followers := cluster.Roles()
 			other := cluster.Authority.Issue(identity.Coordinator, "other")
 			lost := ledger.NewClient(other, []string{leader.Addr})
+			time.Sleep(50 * time.Millisecond) // to fall between two check-ins, so that the first coordinator keeps its old mark
 			save(t, lost, proposal(coordinator, "north", "bob"))
 			lost.Close()
 			ledgertest.PowerCut(100, leader, followers[0])
