@@ -27,7 +27,8 @@ var errArchiveHasMore = &exitError{code: exitNo, message: "nothing was changed. 
 
 func (a *app) takeArchiveCommand() *cobra.Command {
 	var address string
-	var yes, acceptLoss, fromClone bool
+	var yes, acceptLoss bool
+	var list listFlags
 	command := asReplica(&cobra.Command{
 		Use:   "take-archive --archive URL",
 		Short: "Let a restored or forced ledger write to the archive",
@@ -36,8 +37,8 @@ it can then no longer write there, and this one's erasures and expiries apply to
 run this in a rehearsal or a clone. It refuses another cluster's archive. Without --yes, it only says who has the archive.
 
 If the archive's backup has verdicts or changes that this ledger lacks, it needs --accept-loss, and otherwise exits with 3.
-That backup is then deleted, so keep a copy with 'regioncheck backup fetch'. If a clone has written there,
-add --from-clone, or its erasures and revocations could be applied to this ledger.`,
+That backup is then deleted, so keep a copy with 'regioncheck backup fetch'. The erasures, revocations and holds in the
+archive's list are kept. If part of that list cannot be verified, or may be a clone's, it exits with 3 and says which flag settles that.`,
 		Example: "  regioncheck replica take-archive --credentials /var/lib/regioncheck-ledger --archive https://s3.example.com/verdicts --yes",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -61,10 +62,8 @@ add --from-clone, or its erasures and revocations could be applied to this ledge
 				return errArchiveHasMore
 			}
 		}
-		if fromClone {
-			if err := backup.DisownClone(ctx, replicas, leader, bucket); err != nil {
-				return err
-			}
+		if err := list.rule(ctx, cmd, replicas, leader, bucket); err != nil {
+			return err
 		}
 		if err := backup.TakeArchive(ctx, replicas, leader, bucket); err != nil {
 			return err
@@ -77,7 +76,7 @@ add --from-clone, or its erasures and revocations could be applied to this ledge
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive")
 	command.Flags().BoolVar(&yes, "yes", false, "confirm it")
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "give up what only the archive's backup has")
-	command.Flags().BoolVar(&fromClone, "from-clone", false, "a clone has written to the archive: discard its erasures and revocations")
+	list.add(command)
 	needFlags(command, "archive")
 	return command
 }
@@ -171,6 +170,11 @@ func awaitTakeOver(ctx context.Context, replicas statusSource) error {
 		status, err := replicas.Status(ctx)
 		if i := slices.IndexFunc(status.Members, func(m ledger.Member) bool { return strings.Contains(m.ArchiveProblem, store.TakeOver) }); i >= 0 {
 			err = fmt.Errorf("the claim is made, but %s does not see it: check that this is its --archive", status.Members[i].Name)
+		}
+		for _, m := range status.Members {
+			if strings.Contains(m.ArchiveProblem, store.ErrUnsettled.Error()) {
+				err = &exitError{code: exitNo, message: fmt.Sprintf("the claim is made, but %s says: %s", m.Name, m.ArchiveProblem)}
+			}
 		}
 		if err == nil || sleep.For(ctx, askEvery) != nil {
 			return err

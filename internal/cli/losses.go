@@ -91,6 +91,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 	if err != nil {
 		return nil, err
 	}
+	losses, err := backup.Foresee(cmd.Context(), vfs.Default, dir, all, f.nodes.Replicas())
+	if err != nil {
+		return nil, err
+	}
+	f.onlyBackups = self == "" && losses.OwnWillDo // A restore keeps the nodes, so it can have their lists.
 	lines := f.shortfallAdvice()
 	if f.accept {
 		for _, line := range lines {
@@ -101,11 +106,6 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 		}
 		return all, nil
 	}
-	losses, err := backup.Foresee(cmd.Context(), vfs.Default, dir, all, f.nodes.Replicas())
-	if err != nil {
-		return nil, err
-	}
-	f.onlyBackups = self == "" && losses.OwnWillDo // A restore keeps the nodes, so it can have their lists.
 	if losses.Shipped {
 		lines = append(lines, "Verdicts that were returned after the end of the archive's backup would be lost.")
 	}
@@ -167,6 +167,7 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 		if err := store.NoteRestored(to.FS, to.Dir, identity.Fingerprint(id.Certificate())); err != nil {
 			return err
 		}
+		to.ListJudged = f.archive != nil
 		restored := catalog.New(content)
 		// After a rotation they trust the backup's authority too, which does not make it trust them.
 		issuers := slices.DeleteFunc(slices.Clone(id.Trusted()), func(ca *x509.Certificate) bool { return id.Certificate().CheckSignatureFrom(ca) != nil })

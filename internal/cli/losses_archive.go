@@ -96,14 +96,19 @@ func (f *lossFlags) signers(known *knownApart, folder string) (signers identity.
 		signers.Authorities, err = known.authorities(f.open)
 		return signers, err
 	}
-	encoded, err := os.ReadFile(f.authorityFile)
+	signers.Authorities, err = readAuthorities(f.authorityFile)
+	return signers, err
+}
+
+func readAuthorities(path string) (authorities []*x509.Certificate, _ error) {
+	encoded, err := os.ReadFile(path)
 	if err == nil {
-		signers.Authorities, err = identity.ParseCertificates(encoded)
+		authorities, err = identity.ParseCertificates(encoded)
 	}
 	if err != nil {
-		return signers, fmt.Errorf("--archive-ca: %w", err)
+		return nil, fmt.Errorf("--archive-ca: %w", err)
 	}
-	return signers, nil
+	return authorities, nil
 }
 
 // authorities returns those that some version of the keyring trusts, and none has revoked.

@@ -17,7 +17,6 @@ import (
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
-	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -69,19 +68,11 @@ func TestARestoredLedgerServesNobodyUntilItHasTheArchivesErasuresAndRevocations(
 		requireKeyRevoked(t, c)
 
 		time.Sleep(mostLost)
-		s.restartWith(withoutList{s.archive})
-		s.save("no later start waits for the list")
+		n.BackupKey = nil // Otherwise it would wait for the archive's word that it has not been rolled back.
+		s.archive.Fault.Store(&down)
+		s.restartWith(s.archive)
+		s.save("no later start waits for the list of the restore")
 	})
-}
-
-// withoutList fails every listing of the list of erasures.
-type withoutList struct{ pack.Archive }
-
-func (a withoutList) List(ctx context.Context, prefix string) ([]string, error) {
-	if strings.HasPrefix(prefix, "list-") {
-		return nil, archiveIsDown(ctx)
-	}
-	return a.Archive.List(ctx, prefix)
 }
 
 func TestAReplicaThatCannotReadItsListServesNobody(t *testing.T) {

@@ -170,6 +170,8 @@ func testARestoredReplicaAppliesNoErasureThatAWriterOfTheArchiveMadeUp(t *testin
 	archive.Objects.Store(names[0], forged)
 
 	restoreWithoutLists(t, tape, cluster.Nodes[0])
+	requireNoAnswer(t, c)
+	require.NoError(t, shipper{cluster, t, archive}.takeWith(backup.ListChoice{AcceptUnverified: true}))
 	require.Equal(t, 1, verdictsOfForgotten(t, c))
 	require.Contains(t, cluster.Nodes[0].Log(), names[0]+": x509: certificate signed by unknown authority")
 }

@@ -69,7 +69,8 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 	}
 	made := &Recovered{Installation: newInstallation(dir)}
 	use := func(content *backup.Content, to *backup.Target) error {
-		specs, err := made.rebuild(ctx, catalog.New(content), r)
+		to.ListJudged = r.Archive != nil
+		specs, err := made.rebuild(ctx, catalog.New(content), r, to)
 		for _, spec := range specs {
 			switch {
 			case spec.Role != string(identity.Ledger):
@@ -168,8 +169,21 @@ func (r *Recovery) checkSuccession(before *catalog.Snapshot, keys *keyring.Keys,
 	return r.RequireStopped(client)
 }
 
+// replicasCertificates returns the fingerprints of those that are not revoked.
+func replicasCertificates(s *catalog.Snapshot) (fingerprints []string) {
+	revoked := enrol.RevokedFor(s, identity.Ledger)
+	for _, node := range enrol.WithRole(s, identity.Ledger) {
+		for _, c := range node.Certificates {
+			if !slices.Contains(revoked, c.Fingerprint) {
+				fingerprints = append(fingerprints, c.Fingerprint)
+			}
+		}
+	}
+	return fingerprints
+}
+
 // rebuild gives the catalog new nodes and keys, writes their files, and returns the nodes.
-func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recovery) ([]api.NodeSpec, error) {
+func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recovery, to *backup.Target) ([]api.NodeSpec, error) {
 	registry := &enrol.Registry{Catalog: c, Decrypt: r.Open}
 	if _, err := c.Sync(ctx); err != nil {
 		return nil, err
@@ -214,6 +228,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 		if err := r.checkSuccession(before, keys, members); err != nil {
 			return nil, fmt.Errorf("%w. Then empty %s, and recover again", err, r.Data)
 		}
+		to.Succeeds = replicasCertificates(before)
 	}
 	encrypted, err := enrol.EncryptChanged(backedUp, keys, before.Version())
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,6 +53,9 @@ type Target struct {
 	Archive pack.Archive
 	// Removals is the replicas' list, which is applied again as far as the backup lacks it. It may be nil.
 	Removals *store.Note
+	// ListJudged and Succeeds go into the ledger's store.RestoreRecord.
+	ListJudged bool
+	Succeeds   []string
 	// BeforeRemovals, if set, is given the backup's content before the list erases any of it, or lets any expire. It may change the catalog.
 	BeforeRemovals func(context.Context, *Content)
 	// After is a history that the new one must replace, though the backup is from before it and the clock may be behind it.
@@ -139,6 +143,19 @@ func (r *restorer) raise(to version.Cluster) error {
 	return errors.Join(r.add(&raftpb.Entry{Term: new(r.state.Term), Index: new(r.last.Index + 1), Data: data}), r.flush())
 }
 
+func (r *restorer) record(ctx context.Context, restore store.RestoreRecord) error {
+	record, rev, err := r.store.ArchiveRecord()
+	if err != nil {
+		return err
+	}
+	record.Restore = restore
+	txn, err := record.Txn(rev)
+	if err == nil {
+		_, err = (&Content{r}).Txn(ctx, txn)
+	}
+	return err
+}
+
 // finish begins the new history: with the old log's unconfirmed end, the removals that it lacks, and the new replicas.
 func (r *restorer) finish(ctx context.Context, to Target, unconfirmed []*raftpb.Entry) (Restored, error) {
 	if err := r.flush(); err != nil {
@@ -163,6 +180,9 @@ func (r *restorer) finish(ctx context.Context, to Target, unconfirmed []*raftpb.
 	}
 	if err == nil && to.Use != nil {
 		err = to.Use(&Content{r}, &to)
+	}
+	if err == nil && (to.ListJudged || len(to.Succeeds) > 0) {
+		err = r.record(ctx, store.RestoreRecord{History: restored.History, ListJudged: to.ListJudged, Succeeds: strings.Join(to.Succeeds, " ")})
 	}
 	if err != nil {
 		return Restored{}, err

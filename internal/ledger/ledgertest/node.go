@@ -237,3 +237,11 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 	defer b.mu.Unlock()
 	return b.buffer.Write(p)
 }
+
+// Replace gives a stopped node other credentials, which know its old certificate to be revoked. It returns the fingerprint of that.
+func (n *Node) Replace(id *identity.Identity) string {
+	old := n.identity.Self().Fingerprint
+	id.SetRevoked(func(fingerprint string) bool { return fingerprint == old })
+	n.identity = id
+	return old
+}

@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -27,6 +30,8 @@ const (
 	// archivePatience is how long one request waits for that.
 	archivePatience = 4 * time.Second
 
+	lastHistory entry.History = math.MaxInt64
+
 	revocationsSuffix = "-revocations"
 )
 
@@ -37,13 +42,33 @@ func (e *engine) archivedListLoop() {
 	close(e.lookedInArchive)
 
 	lister := chore{engine: e, name: listChore}
-	archiver := store.ListArchiver{Purger: e.purger, Signer: e.cfg.Identity}
+	archiver := store.ListArchiver{Purger: e.purger, Signer: e.cfg.Identity, Take: e.takeSurveyed}
+	archiver.Survey = func(ctx context.Context) (*store.ListSurvey, error) {
+		trust, _, err := e.listTrust(ctx)
+		if err = cmp.Or(err, e.linearize()); err != nil {
+			return nil, err
+		}
+		trust.Whole = true
+		return e.store.SurveyLists(ctx, trust, 0, lastHistory)
+	}
 	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
 		err := e.readArchivedListOnce(store.WholePackTimeout)
-		if status := e.currentStatus(); err == nil && status.Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
+		if status := e.currentStatus(); err != nil || !status.Leader {
+			e.noteUnsettled(err)
+		} else if e.repaid.Load() && archivedLists.On(e.store.Applied().Version) && e.compared() {
 			err = e.keepArchivedList(&archiver, status.Term)
+			e.noteUnsettled(archiver.Unsettled)
 		}
 		pause = lister.done(err)
+	}
+}
+
+// noteUnsettled keeps the error for the replica's status, if it asks for a ruling.
+func (e *engine) noteUnsettled(err error) {
+	if errors.Is(err, store.ErrUnsettled) {
+		e.unsettled.Store(new(err.Error()))
+	} else {
+		e.unsettled.Store(nil)
 	}
 }
 
@@ -58,6 +83,7 @@ func (e *engine) readArchivedListOnce(timeout time.Duration) error {
 	err := e.readArchivedList(ctx, history)
 	if err == nil {
 		e.listReadIn.Store(uint64(history))
+		e.noteUnsettled(nil)
 	}
 	return err
 }
@@ -69,20 +95,18 @@ func (e *engine) awaitsArchivedList() bool {
 		return false
 	}
 	record, _, err := e.store.ArchiveRecord()
-	return err != nil || record.Used && record.ListRead != history
+	return err != nil || record.ListRead != history
 }
 
 // keepArchivedList is for a leader whose log has all that is on its own list.
 func (e *engine) keepArchivedList(archiver *store.ListArchiver, term uint64) error {
 	read := entry.History(e.listReadIn.Load())
-	_ = e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.ListRead = read }) // It is tried again, and only spares a later start the wait.
+	// It is tried again, and only spares a later start the wait.
+	_ = e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.ListRead, r.Restore = read, store.RestoreRecord{} })
 	ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
 	defer cancel()
 	rev := e.store.Applied().Rev
 	if err := archiver.Keep(ctx, term); err != nil {
-		return err
-	}
-	if err := archiver.RetireAbandoned(ctx, e.takeFromArchivedList); err != nil {
 		return err
 	}
 	e.archivedRev.Store(rev)
@@ -119,34 +143,120 @@ func (e *engine) readArchivedList(ctx context.Context, history entry.History) er
 	if done, err := store.HasArchivedList(ctx, e.cfg.Archive, founding, history); done || err != nil {
 		return err
 	}
-	return e.takeFromArchivedList(ctx, founding, history)
-}
-
-// takeFromArchivedList takes only revocations, and the erasures and expiries of verdicts from before a history. The other changes may be an
-// intruder's, which the operator has restored to undo. And whoever can write to the archive could keep a key's creation, and delete its revocation.
-func (e *engine) takeFromArchivedList(ctx context.Context, founding uint64, history entry.History) error {
-	trust := store.ListTrust{Signers: e.cfg.Identity.Signers(), Revokes: e.cfg.Revokes, Lacks: e.store.Lacks}
-	list, faults, err := store.ReadArchivedList(ctx, e.cfg.Archive, founding, trust)
+	trust, judged, err := e.listTrust(ctx)
 	if err != nil {
 		return err
 	}
-	if len(faults) > 0 {
-		e.cfg.Log.Error("part of the archive's list cannot be verified and is not applied, so some erasures may be undone", "objects", faults)
+	list, faults, err := store.ReadArchivedList(ctx, e.cfg.Archive, founding, trust)
+	switch {
+	case err != nil:
+		return err
+	case len(faults) > 0 && !judged:
+		return store.Unsettled(faults, nil)
+	case len(faults) > 0:
+		e.cfg.Log.Warn("part of the archive's list cannot be verified now, so only what the recovery took from it is applied", "objects", faults)
 	}
+	list.Removals = slices.DeleteFunc(list.Removals, func(r entry.Removal) bool { return numberedIn(history, r) })
+	return e.takeFromArchivedList(list)
+}
+
+// listTrust also reports whether the lists of earlier histories have been judged, by the operator of a restore or by a leader.
+func (e *engine) listTrust(ctx context.Context) (_ store.ListTrust, judged bool, _ error) {
+	trust := store.ListTrust{Signers: e.cfg.Identity.Signers(), Revokes: e.cfg.Revokes, Lacks: e.store.Lacks}
+	record, _, err := e.store.ArchiveRecord()
+	if err == nil {
+		trust.Ruling, err = store.ReadListRuling(ctx, e.cfg.Archive, trust.Signers)
+	}
+	if history := e.store.Applied().History; record.Restore.History != history {
+		return trust, record.ListRead == history, err
+	}
+	revoked, replaced := trust.Signers.Revoked, strings.Fields(record.Restore.Succeeds)
+	trust.Signers.Revoked = func(fingerprint string) bool { return revoked(fingerprint) && !slices.Contains(replaced, fingerprint) }
+	return trust, record.Restore.ListJudged, err
+}
+
+// compareWithList comes before an epoch serves, since the list can show more than the backup. lost says that the backup has shown a loss.
+func (e *engine) compareWithList(claim pack.Claim, lost bool) error {
+	ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
+	defer cancel()
+	survey, err := e.surveyAtStart(ctx, claim, lost)
+	if err != nil {
+		return err
+	}
+	if err := store.Unsettled(survey.Unverified, survey.Undecided); err != nil {
+		e.noteUnsettled(err)
+		return err
+	}
+	return e.takeSurveyed(ctx, survey)
+}
+
+// surveyAtStart leaves out what cannot be verified, unless there is another sign of a loss: the backup's word, or a later history
+// in an archive that has changed hands. Otherwise any stray object would stop a start. It stays, and fails the status.
+func (e *engine) surveyAtStart(ctx context.Context, claim pack.Claim, lost bool) (*store.ListSurvey, error) {
+	trust, _, err := e.listTrust(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if lost {
+		if _, err := e.purger.CheckClaim(ctx); err != nil && !errors.Is(err, store.ErrWatching) {
+			return nil, err
+		}
+		return e.store.SurveyLists(ctx, trust, 0, lastHistory)
+	}
+	own, later := e.store.Applied().History, new(store.ListSurvey)
+	survey, err := e.store.SurveyLists(ctx, trust, own, own)
+	if err == nil && claim.Turn > 1 {
+		later, err = e.store.SurveyLists(ctx, trust, own+1, lastHistory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	survey.Unverified = later.Unverified
+	return survey, nil
+}
+
+// takeSurveyed is for the leader, and returns once the ledger has applied what it takes.
+func (e *engine) takeSurveyed(ctx context.Context, survey *store.ListSurvey) (err error) {
+	for history, list := range survey.ToTake {
+		if history != e.store.Applied().History {
+			err = e.renumberAll(ctx, list, history)
+		}
+		if err == nil {
+			err = e.takeFromArchivedList(list)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(survey.ToTake) == 0 {
+		return nil
+	}
+	return e.repay()
+}
+
+// numberedIn reports whether a removal's numbers reach into a history.
+func numberedIn(history entry.History, r entry.Removal) bool {
+	return max(r.UpTo, r.LostUpTo) >= history.Floor()
+}
+
+// renumberAll fits the list of an abandoned history to this ledger. It drops the expiries of that history's verdicts.
+func (e *engine) renumberAll(ctx context.Context, list *store.Note, abandoned entry.History) (err error) {
+	list.List, err = e.store.Lacks(list.List)
+	list.Removals = slices.DeleteFunc(list.Removals, func(r entry.Removal) bool { return r.Expiry() && numberedIn(abandoned, r) })
+	for i, r := range list.Removals {
+		if err == nil && numberedIn(abandoned, r) {
+			list.Removals[i], err = e.renumber(ctx, r)
+		}
+	}
+	return err
+}
+
+// takeFromArchivedList takes only revocations, erasures and expiries. The other changes may be an
+// intruder's, which the operator has restored to undo. And whoever can write to the archive could keep a key's creation, and delete its revocation.
+func (e *engine) takeFromArchivedList(list *store.Note) (err error) {
 	if list.List, err = e.store.Lacks(list.List); err != nil {
 		return err
 	}
-	foreign := func(r entry.Removal) bool { return max(r.UpTo, r.LostUpTo) >= history.Floor() }
-	var renumbered []entry.Removal
-	for _, r := range list.Removals {
-		if abandoned := history != e.store.Applied().History; abandoned && foreign(r) && !r.Expiry() {
-			if r, err = e.renumber(ctx, r); err != nil {
-				return err
-			}
-			renumbered = append(renumbered, r)
-		}
-	}
-	list.Removals = append(slices.DeleteFunc(list.Removals, foreign), renumbered...)
 	revocations, err := e.store.Lacks(entry.List{Lasting: e.revocationsIn(list.Lasting)})
 	if err != nil {
 		return err

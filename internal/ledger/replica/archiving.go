@@ -77,6 +77,9 @@ func (e *engine) archiveProblem() string {
 	if e.awaitsWitness() {
 		problems = append(problems, unwitnessed)
 	}
+	if unsettled := e.unsettled.Load(); unsettled != nil && !strings.Contains(strings.Join(problems, ""), *unsettled) {
+		problems = append(problems, *unsettled)
+	}
 	for name := range e.packing.lost.Range {
 		problems = append(problems, fmt.Sprint(name, " is missing or altered"))
 		break

@@ -61,6 +61,8 @@ type engine struct {
 	lookedInArchive chan struct{}
 	// listReadIn is the history in which that last succeeded.
 	listReadIn atomic.Uint64
+	// unsettled says which objects of that list need an operator's ruling.
+	unsettled atomic.Pointer[string]
 	// archivedRev is the revision up to which this replica, as the leader, has put the list in the archive.
 	archivedRev atomic.Uint64
 

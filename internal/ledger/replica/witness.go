@@ -48,6 +48,13 @@ func (e *engine) witnessed() bool {
 	return epoch != 0 && epoch == e.store.Applied().Epoch
 }
 
+// compared reports whether this epoch has passed the comparison, or needs none.
+func (e *engine) compared() bool {
+	epoch := e.store.Applied().Epoch
+	record, _, err := e.store.ArchiveRecord()
+	return !e.hasWitness() || e.witnessing.excused.Load() == epoch || err == nil && record.ComparedIn == epoch
+}
+
 func (e *engine) hasWitness() bool { return e.cfg.Archive != nil && e.ships() }
 
 func (e *engine) behindBackup(record store.ArchiveRecord) bool {
@@ -130,6 +137,11 @@ func (e *engine) compareWithBackup() error {
 		return errBehindBackup
 	case err != nil:
 		return err
+	}
+	if stopped || !mayHaveServed {
+		if err := e.compareWithList(claim, stopped); err != nil {
+			return err
+		}
 	}
 	e.witnessing.excused.Store(epoch) // The record may have to wait, as on full disks.
 	return e.changeArchiveRecord(func(r *store.ArchiveRecord) {

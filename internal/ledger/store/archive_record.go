@@ -25,6 +25,8 @@ type ArchiveRecord struct {
 	BehindSinceMs int64 `json:"behind_since_ms,omitzero"`
 	// ListRead is the last restore or force after which the ledger has taken what it lacked from the archive's list.
 	ListRead entry.History `json:"list_read,omitzero"`
+	// Restore is what the last restore knew of that list, until the ledger has read it.
+	Restore RestoreRecord `json:"restore,omitzero"`
 	// ComparedIn is the last epoch in which the log had all that the backup has. LackedIn is the term in which it was found not to, or 0.
 	ComparedIn uint64 `json:"compared_in,string,omitzero"`
 	LackedIn   uint64 `json:"lacked_in,string,omitzero"`
@@ -34,6 +36,15 @@ type ArchiveRecord struct {
 
 // NoEpoch is the ComparedIn of a ledger whose first comparison is due. The id of an epoch is odd.
 const NoEpoch = 2
+
+// A RestoreRecord tells the replicas of a new history how to read the archive's list.
+type RestoreRecord struct {
+	History entry.History `json:"history"`
+	// ListJudged says that the restore read the list, and that the operator has accepted whatever could not be verified.
+	ListJudged bool `json:"list_judged,omitzero"`
+	// Succeeds has the fingerprints, between spaces, of the replicas' certificates that were revoked only because they were replaced.
+	Succeeds string `json:"succeeds,omitzero"`
+}
 
 // A HolderWatch says when a holder was first seen, in the time of an epoch.
 type HolderWatch struct {

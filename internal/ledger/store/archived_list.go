@@ -43,6 +43,11 @@ func listPurpose(name string) string { return "archived list " + name }
 type ListArchiver struct {
 	Purger *Purger
 	Signer *identity.Identity
+	// Survey reads the lists of this history and of abandoned ones, and Take returns once the ledger has applied what they add.
+	Survey func(context.Context) (*ListSurvey, error)
+	Take   func(context.Context, *ListSurvey) error
+	// Unsettled is set by Keep while some objects need an operator's ruling.
+	Unsettled error
 
 	// The series has these pieces, which end at writtenRev. Nothing was listed between that and keptRev.
 	series              listSeries
@@ -51,8 +56,9 @@ type ListArchiver struct {
 	recountedAt         time.Time
 	// readBack counts the pieces that have been read back, in turn.
 	readBack int
-	// turn is that of the claim under which the last piece was put, and retiredIn the last in which RetireAbandoned finished.
-	turn, retiredIn uint64
+	// turn is that of the claim under which the last piece was put, and settledIn the last in which settle finished.
+	turn, settledIn uint64
+	settledAt       time.Time
 }
 
 // A listPiece is an object as it was put. Its start has the signature of all of it.
@@ -88,11 +94,29 @@ func (a *ListArchiver) Keep(ctx context.Context, term uint64) error {
 	}
 	series := listSeries{historyPrefix(founding, s.Applied().History), a.Signer.Self().Fingerprint, term}
 	if series != a.series || len(a.pieces) >= listPieces || a.lostAPiece(ctx) {
-		*a = ListArchiver{Purger: a.Purger, Signer: a.Signer, series: series, recountedAt: time.Now()}
+		*a = ListArchiver{Purger: a.Purger, Signer: a.Signer, Survey: a.Survey, Take: a.Take, series: series, recountedAt: time.Now()}
 	}
-	note, upTo, err := s.NoteAfter(a.keptRev)
+	if len(a.pieces) > 0 && !a.settleDue() {
+		if err := a.extend(ctx, nil); err != nil || !a.settleDue() {
+			return err
+		}
+	} else if len(a.pieces) == 0 {
+		if note, _, err := s.NoteAfter(0); err != nil || note.Len() == 0 {
+			return err
+		}
+	}
+	return a.settle(ctx)
+}
+
+// extend adds a piece to the series if one is due, unless it would overwrite one of the named objects.
+func (a *ListArchiver) extend(ctx context.Context, spare []string) error {
+	note, upTo, err := a.Purger.store.NoteAfter(a.keptRev)
 	if err == nil && note.Len() > 0 {
-		err = a.put(ctx, note, upTo)
+		name := fmt.Sprintf(listName, a.series.prefix, upTo, a.writtenRev)
+		if slices.Contains(spare, name) {
+			return a.Unsettled
+		}
+		err = a.put(ctx, name, note, upTo)
 	}
 	if err == nil {
 		a.keptRev = upTo
@@ -121,36 +145,31 @@ func (a *ListArchiver) lostAPiece(ctx context.Context) bool {
 	return false
 }
 
-func (a *ListArchiver) put(ctx context.Context, note *Note, upTo uint64) error {
-	prefix, after := a.series.prefix, a.writtenRev
-	archive, name := a.Purger.store.opts.Archive, fmt.Sprintf(listName, prefix, upTo, after)
-	content, err := note.lines()
-	if err == nil {
-		content, err = a.Signer.Sign(listPurpose(name), content)
-	}
-	if err != nil {
-		return err
-	}
+func (a *ListArchiver) checkClaim(ctx context.Context) error {
 	claim, refusal := a.Purger.CheckClaim(ctx)
 	if refusal != nil {
 		return refusal
 	}
 	a.turn = max(claim.Turn, 1)
-	if err := archive.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
+	return nil
+}
+
+func (a *ListArchiver) put(ctx context.Context, name string, note *Note, upTo uint64) error {
+	content, err := note.lines()
+	if err == nil {
+		content, err = a.Signer.Sign(listPurpose(name), content)
+	}
+	if err == nil {
+		err = a.checkClaim(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := a.Purger.store.opts.Archive.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
 		return fmt.Errorf("put the list of erasures in the archive: %w", err)
 	}
 	a.pieces = append(a.pieces, listPiece{name, int64(len(content)), bytes.Clone(content[:min(len(content), readBackBytes)])})
 	a.writtenRev = upTo
-	if after > 0 {
-		return nil
-	}
-	names, _ := archive.List(ctx, prefix) // A piece that is left does no harm.
-	last := fmt.Sprintf(listName, prefix, upTo, upTo)
-	for _, earlier := range names {
-		if earlier != name && earlier < last {
-			_ = archive.Delete(ctx, earlier)
-		}
-	}
 	return nil
 }
 

@@ -63,7 +63,7 @@ func UnverifiedChanges(ctx context.Context, archive pack.Archive) (changes []ent
 			continue
 		}
 		read[founding] = true
-		objects, err := readListObjects(ctx, archive, founding, identity.Signers{})
+		objects, err := readListObjects(ctx, archive, fmt.Sprintf(listPrefix, founding), founding, identity.Signers{})
 		if err != nil {
 			return nil, err
 		}

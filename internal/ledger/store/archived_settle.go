@@ -1,0 +1,179 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+)
+
+// A recovery joins the lists of all histories, and takes the highest revision for the last word. That is wrong of what the operator
+// has given up: a recovery that was started before the old disks came back, a clone, or the time after a rollback's snapshot.
+// So the ledger that holds the archive takes their erasures and revocations, and then retires them.
+//
+// No object leaves the list unless the ledger has all of it, has taken from it, or has an operator's ruling to give it up.
+
+// settleEvery is how often a leader looks for a ruling that it needs.
+const settleEvery = 5 * time.Second
+
+// A ListSurvey sorts the objects of some histories' lists.
+type ListSurvey struct {
+	// ToTake has the lists that add something.
+	ToTake map[entry.History]*Note
+	// Unverified and Undecided describe the objects that need a ruling.
+	Unverified, Undecided []string
+	// spent names the objects of the ledger's own history that add nothing.
+	spent []string
+	// settled may be retired once ToTake is applied, and open must stay.
+	settled, open []string
+}
+
+// SurveyLists reads the lists of the wanted histories, for a ledger of the history own.
+func SurveyLists(ctx context.Context, archive pack.Archive, founding uint64, own entry.History, trust ListTrust, wanted func(entry.History) (bool, error)) (*ListSurvey, error) {
+	prefix := fmt.Sprintf(listPrefix, founding)
+	names, err := archive.List(ctx, prefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the archive: %w", err)
+	}
+	survey, seen := &ListSurvey{ToTake: map[entry.History]*Note{}}, map[entry.History]bool{}
+	for _, name := range names {
+		var history entry.History
+		if _, err := fmt.Sscanf(name, prefix+"%d-", &history); err != nil || seen[history] {
+			continue
+		}
+		seen[history] = true
+		if want, err := wanted(history); err != nil {
+			return nil, err
+		} else if !want {
+			continue
+		}
+		// Each is read by itself, since an abandoned recovery has revoked the ledger's own replicas.
+		objects, err := judgeList(ctx, archive, historyPrefix(founding, history), founding, trust)
+		if err == nil {
+			err = survey.add(history, history == own, objects, founding, trust)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return survey, nil
+}
+
+func (s *ListSurvey) add(history entry.History, own bool, objects []*listObject, founding uint64, trust ListTrust) error {
+	var taken []*listObject
+	for _, o := range objects {
+		adds, err := o.adds(new(Note), trust)
+		switch cause := trust.Ruling.causeOf(o); {
+		case err != nil:
+			return err
+		case own && (!adds || o.line == nil && trust.Whole):
+			s.spent = append(s.spent, o.name)
+		case adds && o.doubt != "":
+			s.open, s.Unverified = append(s.open, o.name), append(s.Unverified, o.doubt)
+		case own && o.fault == nil && cause == "":
+			s.open, s.Undecided = append(s.open, o.name), append(s.Undecided, o.name)
+		default:
+			s.settled = append(s.settled, o.name)
+			if adds && (!own || cause == Rollback) {
+				taken = append(taken, o)
+			}
+		}
+	}
+	if len(taken) > 0 {
+		s.ToTake[history] = joinSound(taken, founding)
+	}
+	return nil
+}
+
+// SurveyLists reads the lists of the histories in a range, except those that the ledger's own comes from.
+func (s *Store) SurveyLists(ctx context.Context, trust ListTrust, first, last entry.History) (*ListSurvey, error) {
+	founding, err := s.Term(1)
+	if err != nil {
+		return nil, err
+	}
+	own := s.Applied().History
+	return SurveyLists(ctx, s.opts.Archive, founding, own, trust, func(history entry.History) (bool, error) {
+		ancestor, err := s.comesFrom(history)
+		return first <= history && history <= last && (history == own || !ancestor), err
+	})
+}
+
+// settleDue reports whether a series that has begun must look at the other objects again.
+func (a *ListArchiver) settleDue() bool {
+	return len(a.pieces) > 0 && (a.settledIn != a.turn || a.Unsettled != nil && time.Since(a.settledAt) > settleEvery)
+}
+
+// settle takes what other objects add, brings the series up to date, and only then removes those objects.
+func (a *ListArchiver) settle(ctx context.Context) error {
+	if err := a.checkClaim(ctx); err != nil {
+		return err
+	}
+	archive, turn := a.Purger.store.opts.Archive, a.turn
+	survey, err := a.Survey(ctx)
+	if err == nil {
+		err = a.checkClaim(ctx) // This is the fence: nothing that was read is a later holder's.
+	}
+	if err == nil {
+		err = a.Take(ctx, survey)
+	}
+	if err != nil {
+		return err
+	}
+	a.Unsettled = Unsettled(survey.Unverified, survey.Undecided)
+	for _, name := range survey.settled {
+		if err := copyAside(ctx, archive, name); err != nil {
+			return fmt.Errorf("retire %s: %w", name, err)
+		}
+	}
+	if err := a.extend(ctx, survey.open); err != nil {
+		return err
+	}
+	inSeries := func(name string) bool {
+		return slices.ContainsFunc(a.pieces, func(p listPiece) bool { return p.name == name })
+	}
+	last := fmt.Sprintf(listName, a.series.prefix, a.writtenRev, a.writtenRev)
+	for _, name := range slices.DeleteFunc(survey.spent, inSeries) {
+		if name < last {
+			_ = archive.Delete(ctx, name) // One that is left does no harm.
+		}
+	}
+	for _, name := range slices.Backward(slices.DeleteFunc(survey.settled, inSeries)) { // A failure must leave no gap.
+		if err := archive.Delete(ctx, name); err != nil {
+			return fmt.Errorf("retire %s: %w", name, err)
+		}
+	}
+	a.settledIn, a.settledAt = turn, time.Now()
+	return nil
+}
+
+// copyAside puts an object under a name that no recovery reads. It may be the only record of a change that could not be taken.
+func copyAside(ctx context.Context, archive pack.Archive, name string) error {
+	content, err := readObject(ctx, archive, name)
+	if err != nil {
+		return err
+	}
+	return archive.Put(ctx, "retired-"+name, bytes.NewReader(content), int64(len(content)))
+}
+
+// comesFrom reports whether an applied entry is of that history. Histories only rise along the log.
+func (s *Store) comesFrom(history entry.History) (bool, error) {
+	for low, high := uint64(1), s.Applied().Index; low <= high; {
+		middle := low + (high-low)/2
+		term, err := s.Term(middle)
+		switch found := entry.HistoryOf(term); {
+		case err != nil:
+			return false, err
+		case found == history:
+			return true, nil
+		case found < history:
+			low = middle + 1
+		default:
+			high = middle - 1
+		}
+	}
+	return false, nil
+}
