@@ -18,21 +18,25 @@ import (
 
 // listFlags are what take-archive is told of the archive's list.
 type listFlags struct {
-	cause, authorityFile string
-	acceptUnverified     bool
+	authorityFile                             string
+	fromClone, fromRollback, acceptUnverified bool
 }
 
 func (f *listFlags) add(command *cobra.Command) {
-	command.Flags().StringVar(&f.cause, "cause", "", "why the archive's list has what this ledger lacks: rollback applies it, and clone leaves it out")
+	command.Flags().BoolVar(&f.fromClone, "from-clone", false, "a clone has written to the archive: discard its erasures and revocations")
+	command.Flags().BoolVar(&f.fromRollback, "from-rollback", false, "this ledger was rolled back: apply the erasures and revocations that it had listed")
+	command.MarkFlagsMutuallyExclusive("from-clone", "from-rollback")
 	command.Flags().StringVar(&f.authorityFile, "archive-ca", "", "`FILE`: the ca.pem of a cluster that wrote to the archive's list under another authority")
 	command.Flags().BoolVar(&f.acceptUnverified, "accept-unverified", false, "give up any erasures, revocations and holds in the part of the archive's list that cannot be verified")
 }
 
 // rule passes the operator's choice on to the replicas, unless it leaves something open.
 func (f *listFlags) rule(ctx context.Context, cmd *cobra.Command, replicas *ledger.Client, leader ledger.Member, bucket pack.Archive) (err error) {
-	choice := backup.ListChoice{Cause: store.Cause(f.cause), AcceptUnverified: f.acceptUnverified, Revokes: enrol.Revokes}
-	if choice.Cause != "" && choice.Cause != store.Rollback && choice.Cause != store.Clone {
-		return usageErrorf("--cause must be rollback or clone")
+	choice := backup.ListChoice{AcceptUnverified: f.acceptUnverified, Revokes: enrol.Revokes}
+	if f.fromClone {
+		choice.Cause = store.Clone
+	} else if f.fromRollback {
+		choice.Cause = store.Rollback
 	}
 	if choice.Operator, _, err = credentials.Load(cmd.Flag("credentials").Value.String()); err == nil && f.authorityFile != "" {
 		choice.Authorities, err = readAuthorities(f.authorityFile)

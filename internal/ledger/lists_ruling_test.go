@@ -125,10 +125,10 @@ func TestAClonesListErasesNothingOfTheLedgers(t *testing.T) {
 		s.restrict()
 		startOriginal()
 		time.Sleep(mostLost)
-		require.ErrorContains(t, s.takeWith(backup.ListChoice{}), "--cause clone")
+		require.ErrorContains(t, s.takeWith(backup.ListChoice{}), "--from-clone")
 		s.takeWithoutRuling()
 		requireNoAnswer(t, s.NewClient(identity.Coordinator))
-		require.ErrorContains(t, s.takeWith(backup.ListChoice{AcceptUnverified: true}), "--cause clone")
+		require.ErrorContains(t, s.takeWith(backup.ListChoice{AcceptUnverified: true}), "--from-clone")
 
 		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Clone}))
 		require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))

@@ -250,7 +250,9 @@ func TestAClonesErasuresLeaveTheListWhenItIsDisowned(t *testing.T) {
 		operator := s.NewClient(identity.Ledger)
 		status, err := operator.Status(patient(t))
 		require.NoError(t, err)
-		require.NoError(t, backup.DisownClone(patient(t), operator, status.Members[0], s.archive))
+		disown := backup.ListChoice{Operator: s.Authority.Issue(identity.Ledger, "operator"), Cause: store.Clone}
+		_, err = disown.Rule(patient(t), operator, status.Members[0], s.archive)
+		require.NoError(t, err)
 		s.takeArchive(status.Members[0])
 		time.Sleep(mostLost / 2)
 		require.Zero(t, listed())

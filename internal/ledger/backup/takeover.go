@@ -103,15 +103,6 @@ func CheckOwner(ctx context.Context, client *ledger.Client, leader ledger.Member
 	return claim, err
 }
 
-// DisownClone comes before TakeArchive, and keeps the erasures and revocations that a clone has listed from ever being applied.
-func DisownClone(ctx context.Context, client *ledger.Client, leader ledger.Member, archive pack.Archive) error {
-	founding, _, err := termOf(ctx, client, leader, 1)
-	if err != nil {
-		return err
-	}
-	return store.RetireList(ctx, archive, founding, leader.History)
-}
-
 // TakeArchive gives the archive to the leader's ledger, in a new turn.
 func TakeArchive(ctx context.Context, client *ledger.Client, leader ledger.Member, archive pack.Archive) error {
 	if _, err := CheckOwner(ctx, client, leader, archive); err != nil {

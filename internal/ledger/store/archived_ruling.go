@@ -99,7 +99,7 @@ func Unsettled(unverified, undecided []string) error {
 	var advice []string
 	if len(undecided) > 0 {
 		advice = append(advice, fmt.Sprintf("Objects from before a rollback, or from a clone: %d, such as %s. "+
-			"Run `regioncheck replica take-archive` with --cause rollback to apply them, or with --cause clone to leave them out", len(undecided), undecided[0]))
+			"Run `regioncheck replica take-archive` with --from-rollback to apply them, or with --from-clone to leave them out", len(undecided), undecided[0]))
 	}
 	if len(unverified) > 0 {
 		advice = append(advice, fmt.Sprintf("Objects that cannot be verified: %d (%s). Run `regioncheck replica take-archive` with --archive-ca and "+
