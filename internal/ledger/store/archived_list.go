@@ -101,7 +101,8 @@ func (a *ListArchiver) Keep(ctx context.Context, term uint64) error {
 			return err
 		}
 	} else if len(a.pieces) == 0 {
-		if note, _, err := s.NoteAfter(0); err != nil || note.Len() == 0 {
+		// A ledger that has listed nothing begins no series, but still settles once it holds the archive.
+		if note, _, err := s.NoteAfter(0); err != nil || note.Len() == 0 && (a.settledIn != 0 || a.checkClaim(ctx) != nil) {
 			return err
 		}
 	}
