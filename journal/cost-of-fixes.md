@@ -39,4 +39,16 @@ Three more, with c2f809fe, which checks each verifier's clock in its roll call a
 The coordinators' median is 2.6% higher, and outside the first column's range. Longer waits make larger batches, so some of that may be the host's too. An earlier set, with 23ee1557, is void: its cores waited for 555 to 2,734 s, and both programs missed most checks.
 The lab's provers have a fixed time to sign, so no run shows what it costs that the Go prover no longer signs ahead.
 
+Three more, with e50ab226, which encrypts the copy of each write and keeps less unsent in its sockets:
+
+| | 217042ec | e50ab226 |
+|---|---|---|
+| The cores' wait for their host, s | 46.0, 26.2, 2.1 | 31.2, 13.6, 3.1 |
+| Coordinators' CPU a check, µs | 1,046, 1,014, 1,041 | 1,020, 1,045, 1,066 |
+| Replicas' | 289, 369, 422 | 345, 392, 432 |
+| The wait at p99, ms | 1,004, 122, 82 | 156, 133, 90 |
+| Missed in a million | 7,195, 0, 0 | 0, 0, 0 |
+
+The coordinators' median is 0.4% higher. In the one quiet pair, coordinators and replicas each took 2.4% more.
+
 The costs in availability are in the changelog, and in [the binding proof](binding-proof.md).

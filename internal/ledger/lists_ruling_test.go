@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -91,10 +92,8 @@ func TestARolledBackLedgerThatTakesTheArchiveKeepsItsErasuresAndRevocations(t *t
 func TestTheListStopsARollbackThatTheBackupHasMissed(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startListing(t)
-		putBack, before := copyMachines(s.Nodes...), map[any]any{}
-		for name, content := range s.archive.Objects.Range {
-			before[name] = content
-		}
+		putBack := copyMachines(s.Nodes...)
+		before := maps.Collect(s.archive.Objects.Range)
 		s.restrict()
 		s.Nodes[0].Kill()
 		for name := range s.archive.Objects.Range {

@@ -7,7 +7,8 @@ import (
 )
 
 // A Queue holds items whose owners take turns, one item at a time. Each owner's items keep their order,
-// but for those that are put ahead.// The zero value is ready. It is not safe for concurrent use.
+// but for those that are put ahead.
+// The zero value is ready. It is not safe for concurrent use.
 type Queue[T any] struct {
 	lines map[string]*ownersLine[T]
 	turns []*ownersLine[T] // the next is first, and none is empty
