@@ -13,3 +13,13 @@ A reviewer (a model) found eight.
 | A host withholds one slot in three, and not four; the case of withholding in an outage | By reading, one in four was flagged only because a refusal also excused the clean slots after it, which then took no point off. It now scores as it does with no refusal, which is the most that the score allows, and every such slot is signed as missed. `TestAHostThatWithholdsOneSlotInFourGainsNothingByARefusal` requires both. The outage is [open](bugs/slots-withheld-in-an-outage.md), with a test that is expected to fail |
 | Placement is tested only in fake time | Still so. On starved cores [a preferred replica does not get the lead](bugs/placement-on-starved-cores.md), and no test shows that |
 | The repeats in `beside_linux_test.go` | They stay. Only [a stall](stalls-in-tests.md) is repeated, it excuses no pass, and the count of verdicts is exact. The map is still slowed three times more than it was |
+
+## Checks that followed a changed rule
+
+Second readers (models) found these looser.
+
+| Check | Change |
+|---|---|
+| The drill `retention` | Its days pass on both clocks, since a leap of the wall clocks no longer expires anything. Only the tests of `internal/worker/removal` play such a leap |
+| The drills' `restore` and `recover` | They may also ask for `--accept-loss` if they are not given the ledger's archive. The drill `archive` failed on that new refusal. No drill requires it |
+| `TestARestoredLedgerServesNobodyUntilItHasTheArchivesErasuresAndRevocations` | Its last restart no longer has to serve while the bucket is down, since a new epoch now waits for the archive |
