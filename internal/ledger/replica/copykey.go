@@ -61,7 +61,7 @@ func (e *engine) keepCopyKey(writes []consensus.Write) error {
 	}
 	secret := make([]byte, chacha20poly1305.KeySize)
 	_, _ = rand.Read(secret) // never fails
-	err := disklog.WriteFile(e.cfg.FS, e.copyKeyPath(), secret)
+	err := disklog.WriteFile(e.cfg.FS, e.copyKeyPath(), slices.Clone(secret)) // A vfs.File may change what it writes.
 	*key = copyKey{failed: err != nil}
 	if err == nil {
 		key.aead, err = chacha20poly1305.NewX(secret)
