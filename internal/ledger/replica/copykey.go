@@ -60,7 +60,7 @@ func (e *engine) keepCopyKey(writes []consensus.Write) error {
 		return nil
 	}
 	secret := make([]byte, chacha20poly1305.KeySize)
-	_, _ = rand.Read(secret) // never fails
+	_, _ = rand.Read(secret)                                                  // never fails
 	err := disklog.WriteFile(e.cfg.FS, e.copyKeyPath(), slices.Clone(secret)) // A vfs.File may change what it writes.
 	*key = copyKey{failed: err != nil}
 	if err == nil {
