@@ -28,3 +28,5 @@ It failed once there too, beside the browsers' tests, with no read in the batche
 The new leader's first pages were probably sized for a free link again. In 15 more runs each, ten at once, neither 0.5.0 nor 0.5.1 failed, and both read about 200 verdicts. Neither the test nor the product was changed then. It failed again, and [is now fixed](large-pages-hold-up-a-full-link.md).
 
 Two late pings in a row now [lengthen the lease](capacity-falls.md#where-the-queue-stood). The three copies on a core were not run again.
+
+`TestKnownAStarvedLeaderBehindAFullLinkLosesTheLead` is expected to fail. It stands in for starved cores with one pause of 1.5 s, which the followers cannot tell from a death.

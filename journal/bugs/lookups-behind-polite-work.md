@@ -54,3 +54,5 @@ Six times that mean, up to 100 ms, is now taken off the queue (`TestWaitsForACor
 **Cost.** On starved cores, reads may put up to 100 ms more on a full link. The leader cannot see that only its followers are starved.
 
 **Still open.** With both fixes, `archive` and `mixed` each ran out of time on three cores of a busy host. In `archive`, 20,585 reads went unanswered and an export got 2 MB in about five minutes. That was not traced.
+
+`TestKnownStarvedFollowersSlowEveryRead` is expected to fail. It shows the throttle's part alone, and not that drill's failure.

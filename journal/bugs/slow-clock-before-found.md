@@ -18,3 +18,5 @@
 **The detector by heartbeats stays.** A proof needs a loss of more than a round trip, so it cannot find 0.3% within 30 s on a long route. Without it, four of the tests of slow clocks fail.
 
 **Tests.** `TestASlowCounterShortensNoTripWhileTheWallClockIsTrue` in `internal/verifier`, and `TestALossThatTheRollCallShowsVoidsTheReport` in `internal/coordinator/roster`.
+
+That cost has `TestKnownACoordinatorWhoseClockTurnsFastVoidsAnHonestReport`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Left.** On such disks, a repeat of a verdict that was already delivered still gets `unavailable`.
 
 **Test.** `TestAVerdictThatASlowDiskMadeLateDoesNotWaitForItAgain`.
+
+What is left has `TestKnownACoordinatorWithASlowDiskCannotRepeatAVerdict`, which is expected to fail.

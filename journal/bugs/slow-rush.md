@@ -38,3 +38,5 @@ They still overfilled so thin a link. A developer (a model) found two more cause
 **Cost.** On a full ledger, a tenant whose provers take over 15 s gets less than its share.
 
 **What is left.** The rushing tenant's own checks wait for up to 20 s. Its challenges are issued before the first is submitted, so a faster rush or a thinner link can still let some expire. [A lower bound refuses loads that fit](unsubmitted-refusals.md).
+
+`TestKnownALargeRushOfSlowProversOutlastsItsChallenges` is expected to fail.

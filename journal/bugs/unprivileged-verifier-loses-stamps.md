@@ -11,3 +11,5 @@
 **What is left.** The stamps are still lost. Granting the capability would let a process that faces strangers reconfigure its host's network, so that is the operator's choice.
 
 **Test.** `TestBrowsersThatLoseTheirStampsToARefusedFilterAreToldOf` in `internal/verifier`.
+
+What is left has `TestKnownWithoutNetAdminASystemThatAcknowledgesAtOnceGetsNoStamp`, which is expected to fail on such a kernel.
