@@ -22,7 +22,10 @@ func TestDataFoldersReadTheSameOnceTheUpgradeIsFinished(t *testing.T) {
 		id, state, err := credentials.Load(c.credentials("c1"))
 		require.NoError(t, err)
 		storedAt := version.V1
-		if c.release >= "0.6.0" {
+		switch {
+		case c.release >= "0.7.0":
+			storedAt = version.V3
+		case c.release >= "0.6.0":
 			storedAt = version.V2
 		}
 		require.Equal(t, storedAt, id.Version.Active())
