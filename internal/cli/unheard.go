@@ -24,5 +24,5 @@ func (g *givenUp) check(unheard []string, then string) error {
 	return &exitError{code: exitNo, message: fmt.Sprintf("nothing was changed.\n"+
 		"Verdicts would be set aside that these coordinators may have returned, and only their marks can confirm: %s.\n"+
 		"Start each on its own credentials folder, where it can reach the replicas, and %s.\n"+
-		"If those folders are lost, or they run and their marks are damaged or do not reach back so far, add --without-coordinator %s", strings.Join(missing, ", "), then, strings.Join(missing, ","))}
+		"If those folders are lost, or they run and their marks are damaged, were put back or do not reach back so far, add --without-coordinator %s", strings.Join(missing, ", "), then, strings.Join(missing, ","))}
 }

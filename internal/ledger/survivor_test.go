@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -39,38 +40,158 @@ func TestTheArchiveConfirmsASurvivorsLastVerdict(t *testing.T) {
 	})
 }
 
+// A missedProof is a ledger whose followers went on by a proof, gave a challenge another verdict than their old leader had applied,
+// and were then lost. Only that leader runs.
+type missedProof struct {
+	*ledgertest.Cluster
+	survivor *ledgertest.Node
+	lost     []*ledgertest.Node
+	// coordinator keeps its marks on disk, and has returned that verdict.
+	coordinator *ledger.Client
+	disk        *vfs.MemFS
+	returned    ledger.Saved
+}
+
+func missProof(t *testing.T) missedProof {
+	t.Helper()
+	disk := vfs.NewCrashableMem()
+	cluster, coordinator := startListed(t, version.Newest, disk)
+	leader, followers := cluster.Roles()
+	direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
+	_, err := direct.Head(patient(t), "north")
+	require.NoError(t, err)
+	p, putBack := proposal(coordinator, "north", "bob"), copyMachines(followers[0])
+	leader.Part(followers[1], true)
+	followers[0].Part(followers[1], true)
+	save(t, direct, p) // It stands for a reply that never arrived.
+	direct.Close()
+	leader.Kill()
+	putBack()
+	followers[0].Part(followers[1], false)
+	save(t, coordinator, proposal(coordinator, "north", "cy"))
+	returned := save(t, coordinator, p)
+	require.EqualValues(t, 3, returned.Seq)
+	ledgertest.PowerCut(0, followers...)
+	leader.Part(followers[1], false)
+	leader.Start()
+	witness := cluster.NewClient(identity.Coordinator) // makes the survivor apply again what it had applied
+	witness.Require(direct.Mark())
+	time.Sleep(3 * time.Second)
+	return missedProof{cluster, leader, followers, coordinator, disk, returned}
+}
+
+func takeSurvivors(t *testing.T, cluster *ledgertest.Cluster, tape vfs.FS) backup.Taken {
+	t.Helper()
+	taken, err := backup.TakeSurvivors(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	return taken
+}
+
+// restoreSurvivor backs up the replicas that answer, and restores that on one of them.
+func restoreSurvivor(t *testing.T, cluster *ledgertest.Cluster, tape vfs.FS, on *ledgertest.Node) (backup.Taken, backup.Restored) {
+	t.Helper()
+	taken := takeSurvivors(t, cluster, tape)
+	on.Wipe()
+	restored, err := restore(t, tape, on)
+	require.NoError(t, err)
+	return taken, restored
+}
+
 func TestARestoreSetsAsideWhatAProofGaveUp(t *testing.T) {
+	for name, restarts := range map[string]bool{"the coordinator runs on": false, "it has restarted": true} {
+		simtest.Run(t, name, func(t *testing.T) {
+			m := missProof(t)
+			if restarts {
+				m.coordinator.Close()
+				keeping(t, m.Cluster, m.disk.CrashClone(vfs.CrashCloneCfg{}))
+				time.Sleep(3 * time.Second)
+			}
+			taken, restored := restoreSurvivor(t, m.Cluster, vfs.NewMem(), m.survivor)
+			require.EqualValues(t, 1, restored.Verdicts)
+			require.Equal(t, 1, restored.SetAside)
+			require.Equal(t, 1, taken.Unconfirmed, "the backup foretells that")
+		})
+	}
+}
+
+func TestAForceDoesNotSignWhatAProofGaveUp(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+		m := missProof(t)
+		emptied := m.lost[0]
+		emptied.Wipe()
+		emptied.Start()
+		awaitProblem(m.Cluster, emptied, "waiting to hear")
+		operator, stuck := m.NewClient(identity.Ledger), []string{m.survivor.Name, emptied.Name}
+		err := operator.ForceRecovery(patient(t), stuck, nil)
+		require.ErrorContains(t, err, "nothing was changed")
+		require.ErrorContains(t, err, "restore")
+
+		m.coordinator.Close()
+		keeping(t, m.Cluster, vfs.NewMem()) // It has lost its marks, so it may have returned that verdict.
+		time.Sleep(3 * time.Second)
+		require.Equal(t, ledger.UnheardError{"client"}, errors.Unwrap(operator.ForceRecovery(patient(t), stuck, nil)))
+		require.NoError(t, operator.ForceRecovery(patient(t), stuck, []string{"client"}))
+	})
+}
+
+// goOnWithoutTheLeader kills it and has the followers go on by a proof, which keeps all that it has applied.
+func goOnWithoutTheLeader(t *testing.T, coordinator *ledger.Client, leader *ledgertest.Node, followers []*ledgertest.Node) {
+	t.Helper()
+	ledgertest.PowerCut(100, leader, followers[0])
+	followers[0].Start()
+	save(t, coordinator, proposal(coordinator, "north", "cy"))
+}
+
+func TestARestoreKeepsAppliedVerdictsOfACoordinatorThatWasPutBack(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		cluster, coordinator := startListed(t, version.Newest, disk)
 		leader, followers := cluster.Roles()
-		direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
-		_, err := direct.Head(patient(t), "north")
+		old := disk.CrashClone(vfs.CrashCloneCfg{})
+		save(t, coordinator, proposal(coordinator, "north", "bob"))
+		save(t, coordinator, proposal(coordinator, "north", "dee")) // It records that the one before is committed.
+		goOnWithoutTheLeader(t, coordinator, leader, followers)
+		coordinator.Close()
+		_, err := keeping(t, cluster, old).Head(patient(t), "north")
 		require.NoError(t, err)
-		p, putBack := proposal(coordinator, "north", "bob"), copyMachines(followers[0])
-		leader.Part(followers[1], true)
-		followers[0].Part(followers[1], true)
-		save(t, direct, p) // It stands for a reply that never arrived.
-		direct.Close()
-		leader.Kill()
-		putBack()
-		followers[0].Part(followers[1], false)
-		save(t, coordinator, proposal(coordinator, "north", "cy"))
-		require.EqualValues(t, 3, save(t, coordinator, p).Seq)
 		ledgertest.PowerCut(0, followers...)
 		leader.Start()
-		witness := cluster.NewClient(identity.Coordinator) // makes the survivor apply again what it had applied
-		witness.Require(direct.Mark())
 		time.Sleep(3 * time.Second)
 
-		tape := vfs.NewMem()
-		_, err = backup.TakeSurvivors(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
-		require.NoError(t, err)
-		leader.Wipe()
-		restored, err := restore(t, tape, leader)
-		require.NoError(t, err)
-		require.EqualValues(t, 1, restored.Verdicts)
-		require.Equal(t, 1, restored.SetAside)
+		taken, restored := restoreSurvivor(t, cluster, vfs.NewMem(), leader)
+		require.GreaterOrEqual(t, restored.Verdicts, uint64(2))
+		require.Equal(t, []string{"client"}, taken.Unheard)
 	})
+}
+
+func TestABackupThatGoesPastAProofDoubtsNothing(t *testing.T) {
+	for name, survivorFirst := range map[string]bool{"the old leader is read first": true, "the old leader is read last": false} {
+		simtest.Run(t, name, func(t *testing.T) {
+			cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+			leader, followers := cluster.Roles()
+			direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
+			time.Sleep(50 * time.Millisecond) // to fall between two check-ins
+			save(t, direct, proposal(coordinator, "north", "bob"))
+			direct.Close()
+			goOnWithoutTheLeader(t, coordinator, leader, followers)
+			tape := vfs.NewMem()
+			if !survivorFirst {
+				require.True(t, takeSurvivors(t, cluster, tape).Complete)
+			}
+			ledgertest.PowerCut(0, followers...)
+			leader.Start()
+			cluster.NewClient(identity.Coordinator).Require(direct.Mark())
+			time.Sleep(3 * time.Second)
+			if survivorFirst {
+				require.Equal(t, 1, takeSurvivors(t, cluster, tape).Unconfirmed)
+				leader.Kill()
+				followers[0].Start()
+				time.Sleep(3 * time.Second)
+			}
+			_, restored := restoreSurvivor(t, cluster, tape, followers[0])
+			require.EqualValues(t, 3, restored.Verdicts)
+		})
+	}
 }
 
 // One coordinator's last mark from before a proof says nothing of what another had returned by then.

@@ -10,6 +10,10 @@
 
 **Cost.** The survivor cannot tell whether the proof kept those entries, so they are set aside, with `--accept-loss`, even if it did.
 
+**A force did the same.** A developer (a model) confirmed that lead in a test. A force cannot undo what a replica has applied, so it now refuses where a restore would set verdicts aside, and says to restore. It names the same coordinators as a restore does. That costs a restore where a force used to do.
+
+**`backup` foretold too few.** It counted only the entries that the survivor had not applied. It now counts all that a restore sets aside.
+
 **What is left.** The fix needs [every coordinator](stale-mark-sets-returned-verdicts-aside.md) to run, with marks that reach back to before the proof, and entries that the survivor has not packed.
 
-**Test.** `TestARestoreSetsAsideWhatAProofGaveUp`.
+**Tests.** `TestARestoreSetsAsideWhatAProofGaveUp` and `TestAForceDoesNotSignWhatAProofGaveUp`.

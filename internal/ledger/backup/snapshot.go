@@ -60,6 +60,7 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 			return err
 		}
 		t.last, t.unchecked = snap.Last(), nil
+		t.manifest.DoubtedAfter = 0 // That was about an earlier end.
 	}
 	// The manifest goes first, to name the cluster and the version.
 	if err := t.writeManifest(); err != nil {

@@ -155,6 +155,8 @@ type taker struct {
 	packed map[string]uint64
 	// unheard has the coordinators that each had not heard.
 	unheard map[string][]string
+	// ahead says that the backup goes past every source, whose doubts are then not about its end.
+	ahead bool
 	// unchecked is the backup's last entry, until the ledger has shown that it has the same.
 	unchecked *raftpb.Entry
 	// uncheckedSnapshot is set instead if the backup ends with its snapshot.
@@ -301,6 +303,7 @@ func (t *taker) fetch(whole context.Context) error {
 			if t.front.History.Replaces(t.last.History()) {
 				return errAnotherLedger
 			}
+			t.ahead = true
 			return nil
 		}
 		time.Sleep(lagPause)
@@ -347,6 +350,7 @@ func (t *taker) add(e *raftpb.Entry) error {
 		return err
 	}
 	t.reached(e, places[0])
+	t.manifest.DoubtedAfter = 0 // That was about an earlier end.
 	t.AddedBytes += uint64(len(e.GetData()))
 	return nil
 }

@@ -94,7 +94,7 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 	}
 	if t.Complete {
 		t.manifest.DoubtedAfter = 0
-	} else if t.front.DoubtedAfter > 0 {
+	} else if t.front.DoubtedAfter > 0 && !t.ahead {
 		// A coordinator that is not heard may have returned the entries that the others' marks leave in doubt.
 		if t.manifest.Unheard = t.front.Unheard; len(t.front.Unheard) == 0 {
 			t.manifest.DoubtedAfter = t.front.DoubtedAfter
@@ -106,6 +106,13 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 	}
 	path := t.fs.PathJoin(t.dir, unconfirmedFile)
 	t.Unconfirmed = countSaves(best)
+	if t.manifest.DoubtedAfter > 0 {
+		doubted, err := t.countDoubted(ctx)
+		if err != nil {
+			return err
+		}
+		t.Unconfirmed += doubted
+	}
 	if t.Entries += uint64(len(best)); len(best) == 0 {
 		return t.fs.RemoveAll(path)
 	}
@@ -114,6 +121,17 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 		frames = disklog.AppendFrame(frames, e, 0)
 	}
 	return disklog.WriteFile(t.fs, path, frames)
+}
+
+// countDoubted counts the log's verdicts that a restore would set aside.
+func (t *taker) countDoubted(ctx context.Context) (count int, err error) {
+	_, err = t.log.Scan(t.snapshot.Start, func(e *raftpb.Entry, _ uint64, _ disklog.Place) error {
+		if e.GetIndex() > t.manifest.DoubtedAfter {
+			count += countSaves([]*raftpb.Entry{e})
+		}
+		return ctx.Err()
+	})
+	return count, err
 }
 
 func (t *taker) fetchUnconfirmed(ctx context.Context, name string) (all []*raftpb.Entry, err error) {

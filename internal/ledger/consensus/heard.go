@@ -17,15 +17,16 @@ const heardTicks = 80
 // A hearing is the last time that a coordinator told its marks.
 type hearing struct {
 	tick int
-	// log is where the log ended, and mark the latest entry that the coordinator knew to be committed. oldest is its first mark.
-	log, mark, oldest entry.Position
+	// log is where the log ended, and mark the latest entry that the coordinator knew to be committed.
+	log, mark entry.Position
+	own       []entry.Mark
 }
 
 // NoteHeard follows a coordinator's marks, in the same turn. One that has none of its own has lost them, or has yet to read them.
 func (n *Node) NoteHeard(coordinator string, own []entry.Mark) {
 	n.weighAgainstProof(own)
 	if len(own) > 0 && n.leader == raft.None && !n.installing && n.durable == n.last && n.speaksForTail(own) {
-		n.heard[coordinator] = hearing{tick: n.ticks, log: n.last, mark: own[len(own)-1].Position, oldest: own[0].Position}
+		n.heard[coordinator] = hearing{tick: n.ticks, log: n.last, mark: own[len(own)-1].Position, own: own}
 	}
 }
 
@@ -34,6 +35,8 @@ func (n *Node) NoteHeard(coordinator string, own []entry.Mark) {
 type missedProof struct {
 	// after is the latest mark from after the leap, and before the latest from before it.
 	before, after entry.Position
+	// offers has the latest promise of each coordinator.
+	offers map[string]entry.Promise
 }
 
 func (n *Node) followsProof(at entry.Position) bool {
@@ -56,6 +59,16 @@ func (n *Node) DoubtedAfter() uint64 {
 		return n.missed.before.Index
 	}
 	return 0
+}
+
+// speaksForProof reports whether a coordinator's marks bound what it had returned before such a proof. Those of a folder that was
+// put back do not. So it must be the run that this log lists, or have a ticket from before all its marks that follow the leap.
+func (n *Node) speaksForProof(coordinator string) bool {
+	own, offer := n.heard[coordinator].own, n.missed.offers[coordinator]
+	ticket := entry.Position{Term: offer.Ticket}
+	beforeTicket := func(m entry.Mark) bool { return n.followsProof(m.Position) && m.Term < ticket.Term }
+	return n.heardSince(coordinator, -1) && !n.followsProof(own[0].Position) &&
+		(slices.Contains(n.listing.named(), entry.RunOf(coordinator, offer.Run)) || n.followsProof(ticket) && !slices.ContainsFunc(own, beforeTicket))
 }
 
 // speaksForTail reports whether a coordinator's marks have confirmed all of this log that they could stand for. They have not if the
@@ -87,8 +100,7 @@ func (n *Node) Unheard() ([]string, error) {
 		return nil, nil
 	}
 	return n.enrolledExcept(func(name string) bool {
-		tooLate := n.DoubtedAfter() > 0 && n.followsProof(n.heard[name].oldest)
-		return n.heardSince(name, -1) && n.hasTakenMarks() && !tooLate
+		return n.heardSince(name, -1) && n.hasTakenMarks() && (n.DoubtedAfter() == 0 || n.speaksForProof(name))
 	})
 }
 

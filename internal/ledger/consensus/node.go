@@ -185,6 +185,7 @@ func New(cfg Config) (*Node, error) {
 		known: cfg.Remembered, saved: cfg.Remembered, listing: listing{applied: cfg.Coordinators},
 	}
 	n.heard = map[string]hearing{}
+	n.missed.offers = map[string]entry.Promise{}
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
 	}

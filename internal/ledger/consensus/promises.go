@@ -48,6 +48,7 @@ type proof struct {
 
 // HearPromise takes a coordinator's promise, which may have no nonce yet, and returns what it is still asked for.
 func (n *Node) HearPromise(from string, promise entry.Promise) entry.Plea {
+	n.missed.offers[from] = promise
 	if plea, due := n.giveNotice(promise); due {
 		return plea
 	}

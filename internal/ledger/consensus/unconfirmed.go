@@ -75,11 +75,13 @@ func (n *Node) HearCommitBeyond(at entry.Position) {
 
 // verdictsInDoubt reports whether a force could set any verdict of this log aside.
 func (n *Node) verdictsInDoubt() bool {
-	if n.durable != n.last {
-		return true
-	}
-	for next := n.confirmed() + 1; next <= n.last.Index; {
-		entries, err := n.cfg.Log.Entries(next, n.last.Index+1, maxApplyBytes)
+	return n.durable != n.last || n.mayHaveVerdicts(n.confirmed(), n.last.Index)
+}
+
+// mayHaveVerdicts looks at the written entries after one index and up to another.
+func (n *Node) mayHaveVerdicts(after, last uint64) bool {
+	for next := after + 1; next <= last; {
+		entries, err := n.cfg.Log.Entries(next, last+1, maxApplyBytes)
 		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, hasVerdicts) {
 			return true
 		}
