@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
@@ -110,5 +111,24 @@ func TestABatchTakesTheTimeOfOneSyncOnceNotesCarryCopies(t *testing.T) {
 			}
 			require.InDelta(t, syncs, float64(longestSave(t, cluster, 2*time.Second))/float64(sync), 0.3)
 		}
+	})
+}
+
+func TestAKeyThatCannotBeReadIsKeptUntilItIsDeleted(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 1)
+		c, n, key := cluster.Client(), cluster.Nodes[0], ledgertest.Dir+"/copy-key"
+		save(t, c, proposal(c, "north", "ann"))
+		n.Kill()
+		n.Fault.Store(new(errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead && op.Path == key {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		n.Start()
+		awaitProblem(cluster, n, "delete "+key)
+		require.NoError(t, n.Disk.Remove(key))
+		require.Len(t, audit(t, c), 1)
 	})
 }

@@ -164,3 +164,27 @@ func TestARunningLedgerVoidsWhatItsCloneShipsEarly(t *testing.T) {
 		require.Equal(t, kept.Seq, s.backedUp())
 	})
 }
+
+func TestAnIdleClonesEarlyPiecesDoNotHideTheLedgers(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.save("ann")
+		time.Sleep(mostLost)
+		s.Client().Close()
+		startOriginal := copyMachines(s.Nodes...)
+		s.Nodes[0].ScrubEvery = time.Minute
+		for range 8 { // Each start makes the clone's log longer.
+			s.Nodes[0].Stop()
+			s.Nodes[0].Start()
+			time.Sleep(3 * time.Second)
+		}
+		require.Contains(t, strings.Join(s.names(), " "), "early")
+		startOriginal()
+		c := s.NewClient(identity.Coordinator)
+		_, err := c.Head(patient(t), "north")
+		require.NoError(t, err)
+		last := save(t, c, proposal(c, "north", "bob"))
+		time.Sleep(3 * time.Second)
+		require.Equal(t, last.Seq, s.backedUp())
+	})
+}

@@ -264,19 +264,67 @@ func TestTheBackupIsAWitnessUnderAnAuthorityThatTheDisksDoNotKnow(t *testing.T) 
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 1)
 		lost := s.rollBackEveryNode(new(archiveIsDown))
-		rotated := identitytest.New(t).Issue(identity.Ledger, s.Nodes[0].Name)
-		var replaced int
-		for key, stored := range s.archive.Objects.Range {
-			if name := key.(string); strings.Contains(name, "backup-") {
-				signed, err := rotated.Sign("regioncheck "+name, identity.Unverified(stored.([]byte)))
-				require.NoError(t, err)
-				s.archive.Objects.Store(name, signed)
-				replaced++
-			}
-		}
-		require.Positive(t, replaced)
+		s.signUnderAnotherAuthority()
 		s.archive.Fault.Store(nil)
 		time.Sleep(30 * time.Second)
 		s.requireRefusal(lost)
+	})
+}
+
+// signUnderAnotherAuthority leaves the backup as a rotation would have.
+func (s shipper) signUnderAnotherAuthority() {
+	s.t.Helper()
+	rotated := identitytest.New(s.t).Issue(identity.Ledger, s.Nodes[0].Name)
+	var replaced int
+	for key, stored := range s.archive.Objects.Range {
+		if name := key.(string); strings.Contains(name, "backup-") {
+			signed, err := rotated.Sign("regioncheck "+name, identity.Unverified(stored.([]byte)))
+			require.NoError(s.t, err)
+			s.archive.Objects.Store(name, signed)
+			replaced++
+		}
+	}
+	require.Positive(s.t, replaced)
+}
+
+func TestTheBackupIsAWitnessAgainstARollbackPastARotationAndARestore(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.save("ann")
+		time.Sleep(mostLost)
+		putBack := copyMachines(s.Nodes...)
+		tape, _ := s.fetch()
+		s.restoreFrom(tape)
+		s.takeArchive(s.member())
+		lost := s.save("bob")
+		time.Sleep(mostLost)
+		require.Equal(t, lost.Seq, s.backedUp())
+		s.Client().Close()
+		s.Nodes[0].Stop()
+		s.signUnderAnotherAuthority()
+		putBack()
+		s.requireRefusal(lost)
+	})
+}
+
+func TestAnotherClustersBackupIsNoWitness(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		other := startShipping(t, 1)
+		time.Sleep(mostLost)
+		tape, _ := other.fetch()
+		other.restoreFrom(tape)
+		other.takeArchive(other.member())
+		other.save("bob")
+		time.Sleep(mostLost)
+		other.Client().Close()
+		other.Nodes[0].Stop()
+
+		s := startShipping(t, 1)
+		kept := s.save("ann")
+		time.Sleep(mostLost)
+		s.restartWith(other.archive)
+		_, found, err := s.Client().Find(patient(t), kept.ID)
+		require.NoError(t, err)
+		require.True(t, found)
 	})
 }

@@ -6,6 +6,8 @@
 
 **Cause.** Pebble's `vfs.File` may change the bytes that it is given to write, and its files in memory do so under the detector. The key was used after it had been written, so it differed from the saved one.
 
-**Fix.** The file is given a copy of the key.
+**Fix.** `disklog.WriteFile` gives the file a copy, so none of its callers can meet this. A second developer (a model) read the other writes to such files, and found none whose bytes the product uses again. Files on a real disk change nothing.
 
-**Test.** `TestADataFolderThatLacksOnlyTheLastWriteGetsItBack`, under the detector.
+**A key that cannot be read** keeps the replica out. It is not made anew unasked, since the note may have the only copy of the last write. The error named no way out, and now says to mend the disk or delete the file.
+
+**Tests.** `TestWriteFileLeavesItsCallersBytesAlone` and `TestAKeyThatCannotBeReadIsKeptUntilItIsDeleted`.

@@ -10,6 +10,6 @@
 
 **Cost.** A writer of the bucket can forge such an object, which stops the ledger at its next epoch.
 
-**Open.** An object of a later history still counts only if it verifies. So a rollback to before both a rotation and a force or restore can go unnoticed.
+**Past a force or a restore too.** At first an object of a later history counted only if it verified, since it may be another cluster's. It now counts unless the archive's holder names another founding. So a rehearsal that takes the real archive over under a new authority stops the real ledger at its next epoch, until `take-archive`.
 
-**Test.** `TestTheBackupIsAWitnessUnderAnAuthorityThatTheDisksDoNotKnow`.
+**Tests.** `TestTheBackupIsAWitnessUnderAnAuthorityThatTheDisksDoNotKnow`, `TestTheBackupIsAWitnessAgainstARollbackPastARotationAndARestore` and `TestAnotherClustersBackupIsNoWitness`.

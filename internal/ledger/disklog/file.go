@@ -20,7 +20,7 @@ func WriteFile(fs vfs.FS, path string, content []byte) error {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
 	for chunk := range slices.Chunk(content, syncBytes) {
 		if err == nil {
-			_, err = file.Write(chunk)
+			_, err = file.Write(slices.Clone(chunk)) // A vfs.File may change what it is given.
 		}
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

@@ -44,7 +44,8 @@ func (e *engine) copyKeyPath() string { return e.cfg.FS.PathJoin(e.cfg.Dir, copy
 func (e *engine) loadCopyKey() error {
 	secret, err := disklog.ReadFile(e.cfg.FS, e.copyKeyPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		// It is not made anew unasked, since the disk may recover, and the note may have the only copy of the last write.
+		return fmt.Errorf("%w: mend the disk, or delete %s, which only costs the copy of the last write", err, e.copyKeyPath())
 	}
 	e.progress.key.aead, _ = chacha20poly1305.NewX(secret) // One that is missing or cut short is made anew.
 	return nil
@@ -60,8 +61,8 @@ func (e *engine) keepCopyKey(writes []consensus.Write) error {
 		return nil
 	}
 	secret := make([]byte, chacha20poly1305.KeySize)
-	_, _ = rand.Read(secret)                                                  // never fails
-	err := disklog.WriteFile(e.cfg.FS, e.copyKeyPath(), slices.Clone(secret)) // A vfs.File may change what it writes.
+	_, _ = rand.Read(secret) // never fails
+	err := disklog.WriteFile(e.cfg.FS, e.copyKeyPath(), secret)
 	*key = copyKey{failed: err != nil}
 	if err == nil {
 		key.aead, err = chacha20poly1305.NewX(secret)

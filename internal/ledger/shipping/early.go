@@ -50,7 +50,8 @@ func NewEarlyWriter(ctx context.Context, leader Leader) (*Writer, error) {
 	return w, nil
 }
 
-// admitEarly makes ordinary pieces of the run that goes furthest, among those that count.
+// admitEarly makes ordinary pieces of one run, among those that count. That is the one whose verdicts and changes go furthest,
+// since an idle clone's may be longer.
 func (all objects) admitEarly(ctx context.Context, archive pack.Archive) error {
 	runs := map[run][]int{}
 	for i, o := range all {
@@ -71,15 +72,20 @@ func (all objects) admitEarly(ctx context.Context, archive pack.Archive) error {
 	}
 	var best []int
 	reach := all.reach(base.series)
-	furthest := reach
+	var bestWork, bestEnd uint64
 	for r, places := range runs {
 		if r.series != base.series || r.from != reach && r.epoch != holder.Epoch {
 			continue
 		}
+		work, end := reach, reach
 		for _, i := range places {
-			if all[i].last > furthest {
-				best, furthest = places, all[i].last
+			end = max(end, all[i].last)
+			if !all[i].onlyUpkeep() {
+				work = max(work, all[i].last)
 			}
+		}
+		if end > reach && (work > bestWork || work == bestWork && end > bestEnd) {
+			best, bestWork, bestEnd = places, work, end
 		}
 	}
 	for _, i := range best {

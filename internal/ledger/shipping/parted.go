@@ -39,8 +39,8 @@ func (l Leader) CheckLog(ctx context.Context, claim pack.Claim) error {
 }
 
 // checkShipped returns store.ErrParted if an object that counts ends with an entry which the leader's log lacks.
-// One that does not verify is passed over, unless believed is set and accepts it.
-func (l Leader) checkShipped(ctx context.Context, counts func(object) bool, believed func(object, error) bool) error {
+// One that does not verify is passed over, unless checkUnsound is set and returns an error for it.
+func (l Leader) checkShipped(ctx context.Context, counts func(object) bool, checkUnsound func(context.Context, object, error) error) error {
 	r := Reader{archive: l.Archive}
 	if err := r.list(ctx); err != nil {
 		return err
@@ -60,19 +60,36 @@ func (l Leader) checkShipped(ctx context.Context, counts func(object) bool, beli
 		case fits:
 			continue
 		}
-		if _, err := readSigned(ctx, l.Archive, l.signers(), o); err == nil || believed != nil && believed(o, err) {
+		switch _, err := readSigned(ctx, l.Archive, l.signers(), o); {
+		case err == nil:
 			return store.ErrParted
-		} else if !errors.Is(err, errUnsound) { // A name alone proves nothing.
+		case !errors.Is(err, errUnsound): // A name alone proves nothing.
 			return err
+		case checkUnsound != nil:
+			if err := checkUnsound(ctx, o, err); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// mayBeLater reports whether an object that failed to verify may be this ledger's own. Disks from before a rotation do not know the next authority.
-func (l Leader) mayBeLater(o object, failure error) bool {
-	_, unknown := errors.AsType[x509.UnknownAuthorityError](failure)
-	return unknown && o.history == entry.HistoryOf(l.Term)
+// checkNotLater returns store.ErrParted if an object that failed to verify may be this ledger's own. Disks from before a rotation
+// do not know the next authority. A later history may be another cluster's, which only the holder can show.
+func (l Leader) checkNotLater(ctx context.Context, o object, failure error) error {
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](failure); !unknown {
+		return nil
+	} else if o.history == entry.HistoryOf(l.Term) {
+		return store.ErrParted
+	}
+	holder, err := pack.ReadHolder(ctx, l.Archive)
+	if err != nil && !errors.Is(err, pack.ErrDamagedHolder) {
+		return err
+	}
+	if founding, err := l.Store.Term(1); err != nil || holder.Founding != 0 && holder.Founding != founding {
+		return err
+	}
+	return store.ErrParted
 }
 
 func (o object) stamped() bool { return o.kind == kindPiece && o.rev != 0 }

@@ -18,7 +18,7 @@ func (l Leader) CheckLoss(ctx context.Context, claim pack.Claim) error {
 	own := entry.HistoryOf(l.Term)
 	return l.checkShipped(ctx, func(o object) bool {
 		return o.turn >= claim.Turn && (o.history == own || o.history.Replaces(own)) && !o.onlyUpkeep()
-	}, l.mayBeLater)
+	}, l.checkNotLater)
 }
 
 // MarksAround returns the backup's marks that may confirm a log's entries after the applied one, in order. It needs no lead.
