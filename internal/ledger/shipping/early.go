@@ -80,7 +80,7 @@ func (all objects) admitEarly(ctx context.Context, archive pack.Archive) error {
 		work, end := reach, reach
 		for _, i := range places {
 			end = max(end, all[i].last)
-			if !all[i].onlyUpkeep() {
+			if all[i].bytes > all[i].upkeepBytes() {
 				work = max(work, all[i].last)
 			}
 		}
