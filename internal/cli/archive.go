@@ -23,7 +23,7 @@ import (
 const takeArchivePatience = 30 * time.Second
 
 var errArchiveHasMore = &exitError{code: exitNo, message: "nothing was changed. The archive's backup has verdicts or changes that this ledger lacks, and would be deleted. " +
-	"Keep a copy with 'regioncheck backup fetch', and then add --accept-loss. If a clone made them, add --from-clone too, or its erasures could be applied"}
+	"Keep a copy with 'regioncheck backup fetch', and then add --accept-loss. If a clone or a rehearsal made them, add --from-clone too"}
 
 func (a *app) takeArchiveCommand() *cobra.Command {
 	var address string

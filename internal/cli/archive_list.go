@@ -23,8 +23,8 @@ type listFlags struct {
 }
 
 func (f *listFlags) add(command *cobra.Command) {
-	command.Flags().BoolVar(&f.fromClone, "from-clone", false, "a clone has written to the archive: discard its erasures and revocations")
-	command.Flags().BoolVar(&f.fromRollback, "from-rollback", false, "this ledger was rolled back: apply the erasures and revocations that it had listed")
+	command.Flags().BoolVar(&f.fromClone, "from-clone", false, "a clone or a rehearsal has written to the archive: discard its erasures and revocations")
+	command.Flags().BoolVar(&f.fromRollback, "from-rollback", false, "this ledger was rolled back, or a later recovery is given up: apply the erasures and revocations that were listed since")
 	command.MarkFlagsMutuallyExclusive("from-clone", "from-rollback")
 	command.Flags().StringVar(&f.authorityFile, "archive-ca", "", "`FILE`: the ca.pem of a cluster that wrote to the archive's list under another authority")
 	command.Flags().BoolVar(&f.acceptUnverified, "accept-unverified", false, "give up any erasures, revocations and holds in the part of the archive's list that cannot be verified")

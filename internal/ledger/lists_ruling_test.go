@@ -81,7 +81,7 @@ func TestARolledBackLedgerThatTakesTheArchiveKeepsItsErasuresAndRevocations(t *t
 		lost := s.listNames()
 		putBack()
 		time.Sleep(mostLost)
-		require.NoError(t, s.takeWith(backup.ListChoice{}))
+		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
 		s.requireRestricted()
 		require.Empty(t, s.asOperatorSees().ArchiveProblem)
 		retired, _ := s.archive.List(t.Context(), "retired-")
@@ -139,6 +139,34 @@ func TestAClonesListErasesNothingOfTheLedgers(t *testing.T) {
 	})
 }
 
+func TestACopyThatTookTheArchiveErasesNothingOfTheLedgersUnasked(t *testing.T) {
+	for name, startCopy := range map[string]func(shipper){
+		"a clone": func(s shipper) { s.restartWith(s.archive) },
+		"a rehearsal": func(s shipper) {
+			tape, _ := s.fetch()
+			s.restoreFrom(tape)
+		},
+	} {
+		simtest.Run(t, name, func(t *testing.T) {
+			s := startListing(t)
+			startOriginal := copyMachines(s.Nodes...)
+			startCopy(s)
+			s.takeWithoutRuling()
+			s.restrict()
+			startOriginal()
+			time.Sleep(mostLost)
+			require.ErrorContains(t, s.takeWith(backup.ListChoice{}), "--from-clone")
+
+			require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Clone}))
+			require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))
+			tape, _ := s.fetch()
+			list, _, err := backup.ArchivedList(t.Context(), tape, "/backup", s.archive, store.ListTrust{Signers: s.trust().Signers})
+			require.NoError(t, err)
+			require.Empty(t, list.Removals, "a later restore would apply them")
+		})
+	}
+}
+
 func TestAnAbandonedListUnderAnotherAuthorityStaysUntilTheOperatorRules(t *testing.T) {
 	for _, vouches := range []bool{true, false} {
 		simtest.Run(t, fmt.Sprint(vouches), func(t *testing.T) {
@@ -169,7 +197,7 @@ func TestAnAbandonedListUnderAnotherAuthorityStaysUntilTheOperatorRules(t *testi
 			require.ElementsMatch(t, listed, s.listNames())
 
 			if vouches {
-				require.NoError(t, s.takeWith(backup.ListChoice{Authorities: stranger.Trusted()}))
+				require.NoError(t, s.takeWith(backup.ListChoice{Authorities: stranger.Trusted(), Cause: store.Rollback}))
 				s.requireRestricted()
 			} else {
 				require.NoError(t, s.takeWith(backup.ListChoice{AcceptUnverified: true}))

@@ -6,7 +6,7 @@
 
 **Cause.** The list was read only in a new history. A new series also deleted earlier objects by their names, unread.
 
-**Fix.** The leader surveys the list in each epoch and before each series, and deletes only what adds nothing. It takes the rest on a ruling that `take-archive` signs. The command asks whether a clone wrote it, unless the holder shows no restart.
+**Fix.** The leader surveys the list in each epoch and before each series, and deletes only what adds nothing. It takes the rest on a ruling that `take-archive` signs. The command [asks whether a clone wrote it](clone-took-the-archive.md).
 
 **Cost.** A new epoch and a new leader read the list once.
 

@@ -3,19 +3,15 @@ package backup
 import (
 	"context"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"strings"
 
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
-
-var holdersShowRestarts = version.Since(version.V3, "telling a rollback from a clone in take-archive")
 
 // A ListChoice is what an operator who takes the archive over says of its list.
 type ListChoice struct {
@@ -30,6 +26,8 @@ type ListChoice struct {
 
 // Rule comes before TakeArchive, and puts the choice in the archive for the replicas. It returns what the ledger lacks of the lists
 // that it will take from. If the choice leaves something open, it changes nothing, and returns a store.ErrUnsettled.
+//
+// It never guesses the cause: a clone or a rehearsal that has taken the archive leaves there just what the ledger itself would have.
 func (c ListChoice) Rule(ctx context.Context, client *ledger.Client, leader ledger.Member, archive pack.Archive) (lacking entry.List, _ error) {
 	chosen := c.Cause != "" || c.AcceptUnverified || len(c.Authorities) > 0
 	_, advice, asks := strings.Cut(leader.ArchiveProblem, store.ErrUnsettled.Error())
@@ -45,18 +43,13 @@ func (c ListChoice) Rule(ctx context.Context, client *ledger.Client, leader ledg
 		return lacking, err
 	}
 	trust := store.ListTrust{Signers: c.Operator.Signers(), Revokes: c.Revokes, Lacks: func(l entry.List) (entry.List, error) { return own.Lacks(l), nil }}
-	if c.Cause == "" && !asks && holdersShowRestarts.On(client.Version()) {
-		c.Cause, err = evidentCause(ctx, archive)
-	}
-	if err == nil {
-		trust.Ruling, err = c.ruling(ctx, archive, founding)
-	}
+	trust.Ruling, err = c.ruling(ctx, archive, founding)
 	if err != nil {
 		return lacking, err
 	}
 	lists, err := store.SurveyLists(ctx, archive, founding, leader.History, trust, func(h entry.History) (bool, error) { return h >= leader.History, nil })
 	if err == nil {
-		err = store.Unsettled(lists.Unverified, lists.Undecided)
+		err = store.Unsettled(lists.Unverified, append(lists.Undecided, lists.Erasing...))
 	}
 	if err != nil {
 		return lacking, err
@@ -68,17 +61,6 @@ func (c ListChoice) Rule(ctx context.Context, client *ledger.Client, leader ledg
 		err = trust.Ruling.Write(ctx, archive, c.Operator)
 	}
 	return lacking, err
-}
-
-// evidentCause returns Rollback if there can have been no clone. One lists nothing until it has written a holder, which shows its start.
-func evidentCause(ctx context.Context, archive pack.Archive) (store.Cause, error) {
-	switch holder, err := pack.ReadHolder(ctx, archive); {
-	case errors.Is(err, pack.ErrDamagedHolder):
-		return "", nil
-	case err != nil || holder.Index == 0 || holder.SharedRev != 0:
-		return "", err
-	}
-	return store.Rollback, nil
 }
 
 func (c ListChoice) ruling(ctx context.Context, archive pack.Archive, founding uint64) (store.ListRuling, error) {

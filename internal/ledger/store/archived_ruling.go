@@ -21,7 +21,7 @@ const rulingName = "ruling-1"
 // ErrUnsettled means that only an operator can say what to do with part of the archive's list.
 var ErrUnsettled = errors.New("the archive's list may have erasures, revocations or holds that this ledger lacks")
 
-// A Cause says why the list of a ledger's own history has something that the ledger lacks.
+// A Cause says why the list of a ledger's own history, or of a later one, has something that the ledger lacks.
 type Cause string
 
 // The causes.
@@ -98,7 +98,7 @@ func Unsettled(unverified, undecided []string) error {
 	const named = 3
 	var advice []string
 	if len(undecided) > 0 {
-		advice = append(advice, fmt.Sprintf("Objects from before a rollback, or from a clone: %d, such as %s. "+
+		advice = append(advice, fmt.Sprintf("Objects that a rollback or an abandoned recovery left, or else a clone or a rehearsal: %d, such as %s. "+
 			"Run `regioncheck replica take-archive` with --from-rollback to apply them, or with --from-clone to leave them out", len(undecided), undecided[0]))
 	}
 	if len(unverified) > 0 {

@@ -26,6 +26,8 @@ type ListSurvey struct {
 	ToTake map[entry.History]*Note
 	// Unverified and Undecided describe the objects that need a ruling.
 	Unverified, Undecided []string
+	// Erasing names those of later histories that would remove verdicts, and have no ruling. They may be a rehearsal's.
+	Erasing []string
 	// spent names the objects of the ledger's own history that add nothing.
 	spent []string
 	// settled may be retired once ToTake is applied, and open must stay.
@@ -54,7 +56,7 @@ func SurveyLists(ctx context.Context, archive pack.Archive, founding uint64, own
 		// Each is read by itself, since an abandoned recovery has revoked the ledger's own replicas.
 		objects, err := judgeList(ctx, archive, historyPrefix(founding, history), founding, trust)
 		if err == nil {
-			err = survey.add(history, history == own, objects, founding, trust)
+			err = survey.add(history, own, objects, founding, trust)
 		}
 		if err != nil {
 			return nil, err
@@ -63,7 +65,8 @@ func SurveyLists(ctx context.Context, archive pack.Archive, founding uint64, own
 	return survey, nil
 }
 
-func (s *ListSurvey) add(history entry.History, own bool, objects []*listObject, founding uint64, trust ListTrust) error {
+func (s *ListSurvey) add(history, ledgers entry.History, objects []*listObject, founding uint64, trust ListTrust) error {
+	own, later := history == ledgers, history > ledgers
 	var taken []*listObject
 	for _, o := range objects {
 		adds, err := o.adds(new(Note), trust)
@@ -76,15 +79,33 @@ func (s *ListSurvey) add(history entry.History, own bool, objects []*listObject,
 			s.open, s.Unverified = append(s.open, o.name), append(s.Unverified, o.doubt)
 		case own && o.fault == nil && cause == "":
 			s.open, s.Undecided = append(s.open, o.name), append(s.Undecided, o.name)
-		default:
+		case !adds || own && cause != Rollback || later && cause == Clone:
 			s.settled = append(s.settled, o.name)
-			if adds && (!own || cause == Rollback) {
-				taken = append(taken, o)
-			}
+		default:
+			s.settled, taken = append(s.settled, o.name), append(taken, o)
 		}
 	}
 	if len(taken) > 0 {
 		s.ToTake[history] = joinSound(taken, founding)
+	}
+	if later {
+		return s.noteErasing(taken, trust)
+	}
+	return nil
+}
+
+func (s *ListSurvey) noteErasing(taken []*listObject, trust ListTrust) error {
+	for _, o := range taken {
+		if o.fault != nil || trust.Ruling.causeOf(o) != "" {
+			continue
+		}
+		lacking, err := trust.Lacks(entry.List{Removals: o.line.Removals})
+		if err != nil {
+			return err
+		}
+		if lacking.Len() > 0 {
+			s.Erasing = append(s.Erasing, o.name)
+		}
 	}
 	return nil
 }
