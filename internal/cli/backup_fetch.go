@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,8 +17,10 @@ import (
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/shipping"
 	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
 
@@ -83,9 +86,13 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 	} else if bucket == nil {
 		return backup.Fetched{}, usageErrorf("give the URL of the replicas' archive")
 	}
-	changes, err := store.UnverifiedChanges(cmd.Context(), bucket)
+	lists, err := store.UnverifiedChanges(cmd.Context(), bucket)
 	if err != nil {
 		return backup.Fetched{}, err
+	}
+	var changes []entry.Lasting
+	for _, history := range slices.Sorted(maps.Keys(lists)) {
+		changes = append(changes, lists[history]...)
 	}
 	var trust shipping.Trust
 	refusal := shipping.ErrNone
@@ -119,6 +126,11 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 	if trust.Signers, err = f.signers(new(knownApart), ""); err != nil {
 		return backup.Fetched{}, err
 	}
+	if f.authorityFile == "" {
+		if err := f.trustAsOfBackup(cmd, bucket, lists, &trust.Signers); err != nil {
+			return backup.Fetched{}, err
+		}
+	}
 	report := progress(cmd)
 	fetched, err := backup.Fetch(cmd.Context(), bucket, trust, vfs.Default, dir, func(done, total uint64) { report("fetched %d of %d entries", done, total) })
 	if errors.Is(err, shipping.ErrMoved) {
@@ -127,4 +139,31 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 		err = fmt.Errorf("%w. With it, %w", errKeyReplaced, err)
 	}
 	return fetched, err
+}
+
+// trustAsOfBackup adds the authorities that only a later ledger has revoked, which has yet to finish a backup. The one from before it
+// is then all that there is. A thief who could forge that one could as well overwrite the list that revokes them: only --archive-ca stops that.
+func (f *lossFlags) trustAsOfBackup(cmd *cobra.Command, bucket pack.Archive, lists map[entry.History][]entry.Lasting, signers *identity.Signers) error {
+	whole, err := shipping.LastWhole(cmd.Context(), bucket)
+	if err != nil {
+		return err
+	}
+	var then knownApart
+	for history, changes := range lists {
+		if history <= whole {
+			then.addKeyrings(changes)
+		}
+	}
+	authorities, _ := then.authorities(f.open) // A recovery key that opens none of those keyrings adds none.
+	trusted := len(signers.Authorities)
+	for _, authority := range authorities {
+		if !slices.ContainsFunc(signers.Authorities, authority.Equal) {
+			signers.Authorities = append(signers.Authorities, authority)
+		}
+	}
+	if len(signers.Authorities) > trusted {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The backup is from before a later ledger revoked its authority, and is verified with that authority all the same. "+
+			"If that was stolen, check that nobody else could write to the archive since.")
+	}
+	return nil
 }

@@ -46,6 +46,16 @@ type knownApart struct {
 	keyrings []*keyring.Encrypted
 }
 
+func (k *knownApart) addKeyrings(changes []entry.Lasting) {
+	for _, change := range changes {
+		for _, w := range change.Writes {
+			if encrypted, ok := enrol.StoredKeyring(entry.KV(w)); ok {
+				k.keyrings = append(k.keyrings, encrypted)
+			}
+		}
+	}
+}
+
 func readKnown(ctx context.Context, dir string, given *store.Note) (*knownApart, error) {
 	known := new(knownApart)
 	var unreadable error

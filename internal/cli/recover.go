@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cli/install"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
@@ -163,6 +165,10 @@ func (r *recovering) fromFolder(cmd *cobra.Command, folder, dir string) (*instal
 	defer release()
 	if r.Removals, err = r.losses.check(cmd, folder, "", r.coordinator); err != nil {
 		return nil, err
+	}
+	if catalog.FinishedIn(r.losses.inForce) >= version.Newest { // The backup may end before that.
+		r.KeepVersion = false
+		r.Upgraded = true
 	}
 	r.Backup, r.Archive = folder, r.losses.archive
 	made, err := install.Recover(cmd.Context(), dir, r.Recovery)

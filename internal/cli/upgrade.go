@@ -19,7 +19,8 @@ func (a *app) upgradeCommand() *cobra.Command {
 		Long: `Raise the cluster version, which begins the fixes and features that "regioncheck status" lists as waiting.
 Afterwards no node can go back to the earlier release.
 
-Every node must be running the new release. Otherwise it names those that are not, changes nothing and exits with 3.`,
+Every node must be running the new release. Otherwise it names those that are not, changes nothing and exits with 3.
+It exits with 4 while the archive has no record of the finish, which is in force all the same.`,
 		Example: "  regioncheck upgrade finish",
 		Args:    cobra.NoArgs,
 		RunE: a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {

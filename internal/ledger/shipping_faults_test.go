@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -46,7 +48,7 @@ func TestARecoveryFindsItsKeysThoughTheHolderIsDamaged(t *testing.T) {
 		s.archive.Objects.Store("holder.json", []byte("{"))
 		changes, err := store.UnverifiedChanges(t.Context(), s.archive)
 		require.NoError(t, err)
-		require.Len(t, changes, 1)
+		require.Len(t, slices.Concat(slices.Collect(maps.Values(changes))...), 1)
 	})
 }
 
@@ -151,7 +153,7 @@ func TestAListThatIsOverwrittenIsPutThereAgain(t *testing.T) {
 		time.Sleep(time.Minute + mostLost)
 		changes, err := store.UnverifiedChanges(t.Context(), s.archive)
 		require.NoError(t, err)
-		require.Len(t, changes, 1)
+		require.Len(t, slices.Concat(slices.Collect(maps.Values(changes))...), 1)
 	})
 }
 

@@ -76,6 +76,16 @@ func TestNothingThatTakesARightAwaySucceedsWithoutTheArchive(t *testing.T) {
 	})
 }
 
+func TestAFinishOfAnUpgradeSucceedsOnlyOnceTheArchiveHasIt(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		c.loseArchive()
+		for range 2 { // A repeat finds the change made.
+			c.refused(4, "the archive does not have", "upgrade", "finish")
+		}
+	})
+}
+
 func TestTheOldAuthorityIsNotRevokedWhileTheBackupRestsOnIt(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		c := start(t, 1, 1, 5)

@@ -1,11 +1,16 @@
-# A second recovery fails until the first one's backup is whole
+# A second recovery failed until the first one's backup was whole
 
 **Found by** an independent tester (a model), on a cluster.
 
-**How it showed.** After a recovery under a new authority, `recover` and `backup fetch` called the only backup forged. `--archive-ca` with the earlier `ca.pem` works, and leaves out the first recovery's list.
+**How it showed.** After a recovery under a new authority, `recover` and `backup fetch` called the only backup forged. `--archive-ca` with the earlier `ca.pem` worked, and left out the erasures and revocations that the first recovery had listed.
 
-**Cause.** The keyring that revokes the old authority reaches the list at once.
+**Cause.** The keyring that revokes the old authority reaches the list at once, and a fetch applied that to the backup from before it.
 
-**Open.** Simply to trust the old authority would let its thief forge a backup. An untried fix is for the first recovery to list the checksum of what it fetched, and for the second to accept exactly that.
+**Fix.** A fetch also trusts the authorities of the latest ledger that has a whole backup, as that ledger's own list has them, and says so. The list is still verified without the revoked authority.
 
-**Test.** None yet.
+**Why that gives a thief nothing.** To forge the backup, a thief of the old authority must write to the bucket. Such a thief could already overwrite the list's objects that revoke it, after which it was trusted.
+Only `--archive-ca` stops that, and it still names the only authorities that count. Once the new ledger has a base, the old authority is refused as before.
+
+**Not built.** Listing the checksums of what the first recovery fetched. The same overwrite would remove them.
+
+**Test.** `TestARecoveryUnderANewAuthorityIsRunAgainBeforeItsBackupIsWholeOnARealServer`.

@@ -41,3 +41,15 @@ func LastTurn(ctx context.Context, archive pack.Archive) (turn uint64, _ error) 
 	}
 	return turn, err
 }
+
+// LastWhole returns the latest history that has a base in the archive, or 0.
+func LastWhole(ctx context.Context, archive pack.Archive) (last entry.History, _ error) {
+	r := Reader{archive: archive}
+	err := r.list(ctx)
+	for _, o := range r.listed {
+		if o.kind == kindSnapshot {
+			last = max(last, o.history)
+		}
+	}
+	return last, err
+}

@@ -50,12 +50,13 @@ func (snap *Snapshot) ReadRows(name string) ([]byte, error) {
 }
 
 // UnverifiedChanges returns the lasting changes that an archive's lists claim, whoever signed them and whichever ledger they name.
-// It does without the holder, which a recovery must be able to lose.
-func UnverifiedChanges(ctx context.Context, archive pack.Archive) (changes []entry.Lasting, _ error) {
+// They are by the history that lists them. It does without the holder, which a recovery must be able to lose.
+func UnverifiedChanges(ctx context.Context, archive pack.Archive) (map[entry.History][]entry.Lasting, error) {
 	names, err := archive.List(ctx, anyListPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list the archive: %w", err)
 	}
+	changes := map[entry.History][]entry.Lasting{}
 	read := map[uint64]bool{}
 	for _, name := range names {
 		var founding uint64
@@ -68,8 +69,9 @@ func UnverifiedChanges(ctx context.Context, archive pack.Archive) (changes []ent
 			return nil, err
 		}
 		for _, o := range objects {
-			if o.line != nil {
-				changes = append(changes, o.line.Lasting...)
+			var history entry.History
+			if _, err := fmt.Sscanf(o.name, fmt.Sprintf(listPrefix, founding)+"%d-", &history); err == nil && o.line != nil {
+				changes[history] = append(changes[history], o.line.Lasting...)
 			}
 		}
 	}

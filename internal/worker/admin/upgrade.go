@@ -40,10 +40,12 @@ func (s *service) finishUpgrade(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.AnswerOnceArchived()
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		if tx.Version() < version.Newest {
 			return nil, web.Unavailable("the ledger does not show the new cluster version")
 		}
+		tx.ListFinish()
 		return upgradeAt(tx.Snapshot()), nil
 	})
 }
