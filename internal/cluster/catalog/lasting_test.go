@@ -64,7 +64,7 @@ func TestOnlyTheseKindsAreCopiedToTheLists(t *testing.T) {
 		return err
 	}))
 	require.ElementsMatch(t, []string{
-		"Cluster", "Tenants", "APIKeys", "Verifiers", "Listings", "lastRevocation", "Nodes", "revocations", "keyrings", "policies", "holdChanges", "holds",
+		"Cluster", "Tenants", "APIKeys", "Verifiers", "Listings", "finished", "lastRevocation", "Nodes", "revocations", "keyrings", "policies", "holdChanges", "holds",
 		"FeedSalts", "Rechecks", "zoneLayers", "zoneVersions",
 		"shapes", // only small ones
 	}, copied)
