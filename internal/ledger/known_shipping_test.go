@@ -3,13 +3,20 @@
 package ledger_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/pack/packtest"
 )
 
 func TestKnownALossOfEveryReplicaLosesNoReturnedVerdict(t *testing.T) {
@@ -50,5 +57,58 @@ func TestKnownACloneOfAStoppedLedgerDoesNotReplaceItsBackup(t *testing.T) {
 		time.Sleep(mostLost)
 		backedUp := s.backedUp()
 		knowntest.Fails(t, "clone-of-stopped-ledger", func(t require.TestingT) { require.Equal(t, last.Seq, backedUp) })
+	})
+}
+
+func TestKnownTheBackupGoesOnAtOnceAfterARestartDuringAnUpgrade(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := shipper{ledgertest.NewAt(t, 1, version.V2), t, new(packtest.Archive)}.start()
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Minute
+		s.restartWith(s.archive)
+		last := s.save("ann")
+		time.Sleep(mostLost)
+		backedUp := s.backedUp()
+		knowntest.Fails(t, "last-seconds-of-backup", func(t require.TestingT) { require.Equal(t, last.Seq, backedUp) })
+	})
+}
+
+func TestKnownDamageToTheBackupIsNoticedAtOnce(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		last := s.save("ann")
+		time.Sleep(mostLost)
+		for _, name := range s.names() {
+			if strings.HasSuffix(name, "-log") {
+				s.archive.Objects.Store(name, []byte("a slip"))
+			}
+		}
+		time.Sleep(mostLost)
+		tape := vfs.NewMem()
+		fetched, err := backup.Fetch(t.Context(), s.archive, s.trust(), tape, "/backup", quietly)
+		require.NoError(t, err)
+		noticed := s.member().ArchiveProblem != "" || s.backupAge() >= mostLost
+		knowntest.Fails(t, "overwritten-backup", func(t require.TestingT) {
+			require.True(t, noticed || len(fetched.Faults) == 0, "verdict %d is lost, and nothing says so", last.Seq)
+		})
+	})
+}
+
+func TestKnownNoRecoveryHasWhatAProofGaveUp(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		for _, n := range s.Nodes {
+			n.Archive = filtered{s.archive, func(name string, size int64) (int64, error) {
+				if strings.HasPrefix(name, "backup-1-2-") {
+					return 0, errors.New("the new backup is slow")
+				}
+				return size, nil
+			}}
+		}
+		s.giveUpWhatIsBackedUp()
+		time.Sleep(mostLost)
+		tape, _ := s.fetch()
+		recovered := packtest.Stored{}.AddFolder(t, tape, "/backup")
+		knowntest.Fails(t, "proof-forks-the-backup", func(t require.TestingT) { require.Empty(t, recovered.Holding([]byte("given up"))) })
 	})
 }

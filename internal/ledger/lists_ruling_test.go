@@ -167,6 +167,35 @@ func TestACopyThatTookTheArchiveErasesNothingOfTheLedgersUnasked(t *testing.T) {
 	}
 }
 
+func TestARulingCountsOnlyFromAReplicaAndForTheObjectsThatItSaw(t *testing.T) {
+	for name, c := range map[string]struct {
+		signer identity.Role
+		early  bool
+	}{"a verifier signs it": {signer: identity.Verifier}, "it is from before the objects": {signer: identity.Ledger, early: true}} {
+		simtest.Run(t, name, func(t *testing.T) {
+			s := startListing(t)
+			rule := func() {
+				choice := backup.ListChoice{Operator: s.Authority.Issue(c.signer, "operator"), Cause: store.Rollback}
+				_, err := choice.Rule(patient(t), s.NewClient(identity.Ledger), s.asOperatorSees(), s.archive)
+				require.NoError(t, err)
+			}
+			if c.early {
+				rule()
+			}
+			putBack := copyMachines(s.Nodes...)
+			s.restrict()
+			putBack()
+			time.Sleep(mostLost)
+			if !c.early {
+				rule()
+			}
+			s.takeWithoutRuling()
+			requireNoAnswer(t, s.NewClient(identity.Coordinator))
+			require.Contains(t, s.asOperatorSees().ArchiveProblem, "--from-rollback")
+		})
+	}
+}
+
 func TestAnAbandonedListUnderAnotherAuthorityStaysUntilTheOperatorRules(t *testing.T) {
 	for _, vouches := range []bool{true, false} {
 		simtest.Run(t, fmt.Sprint(vouches), func(t *testing.T) {

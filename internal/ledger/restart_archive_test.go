@@ -135,6 +135,30 @@ func TestTheBackupGoesOnAtOnceAfterARestartOfAll(t *testing.T) {
 	})
 }
 
+func TestTheBackupGoesOnAtOnceThoughAnErasureCameJustBeforeTheRestart(t *testing.T) {
+	for name, fault := range map[string]*func(context.Context) error{"the archive answers": nil, "it is down at first": new(archiveIsDown)} {
+		simtest.Run(t, name, func(t *testing.T) {
+			s := startShipping(t, 1)
+			s.save(forgotten)
+			time.Sleep(mostLost / 2)
+			remove(t, s.Client(), forgotten)
+			s.Nodes[0].Kill()
+			time.Sleep(mostLost) // The cut for that erasure is now due.
+			s.Nodes[0].ScrubEvery = time.Minute
+			s.archive.Fault.Store(fault)
+			s.Nodes[0].Start()
+			time.Sleep(mostLost)
+			s.archive.Fault.Store(nil)
+			s.AwaitReady()
+			time.Sleep(mostLost / 2)
+			last := s.save("ann")
+			time.Sleep(3 * time.Second)
+			require.Equal(t, last.Seq, s.backedUp())
+			require.Positive(t, s.member().Packed)
+		})
+	}
+}
+
 func TestARunningLedgerVoidsWhatItsCloneShipsEarly(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 1)

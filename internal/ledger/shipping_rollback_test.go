@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/pki/identity"
@@ -101,39 +102,46 @@ func TestALockedPurgeHidesNoOtherFaultOfTheArchive(t *testing.T) {
 	})
 }
 
+// giveUpWhatIsBackedUp leaves the verdict "given up" in the backup and not in the log, within one epoch, as a proof does.
+func (s shipper) giveUpWhatIsBackedUp() *ledger.Client {
+	t := s.t
+	time.Sleep(mostLost / 2)
+	putBack, shared := copyMachines(s.Nodes...), maps.Collect(s.archive.Objects.Range)
+	s.save("given up")
+	time.Sleep(mostLost / 2)
+	s.Client().Close()
+	s.archive.Fault.Store(new(archiveIsDown))
+	putBack()
+	other := maps.Collect(s.archive.Objects.Range)
+	s.archive.Objects.Clear()
+	for name, content := range shared {
+		s.archive.Objects.Store(name, content)
+	}
+	s.archive.Fault.Store(nil)
+	c := s.NewClient(identity.Coordinator)
+	save(t, c, proposal(c, "north", "ann"))
+	time.Sleep(mostLost)
+
+	status, err := c.Status(patient(t))
+	require.NoError(t, err)
+	for _, n := range s.Nodes {
+		if n.Name == status.Leader {
+			n.Stop()
+		}
+	}
+	for _, name := range s.names() {
+		s.archive.Objects.Delete(name)
+	}
+	for name, content := range other {
+		s.archive.Objects.LoadOrStore(name, content)
+	}
+	return c
+}
+
 func TestANewLeaderInTheSameEpochDoesNotGoOnWithABackupOfAnotherLog(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 3)
-		time.Sleep(mostLost / 2)
-		putBack, shared := copyMachines(s.Nodes...), maps.Collect(s.archive.Objects.Range)
-		s.save("given up")
-		time.Sleep(mostLost / 2)
-		s.Client().Close()
-		s.archive.Fault.Store(new(archiveIsDown))
-		putBack()
-		other := maps.Collect(s.archive.Objects.Range)
-		s.archive.Objects.Clear()
-		for name, content := range shared {
-			s.archive.Objects.Store(name, content)
-		}
-		s.archive.Fault.Store(nil)
-		c := s.NewClient(identity.Coordinator)
-		save(t, c, proposal(c, "north", "ann"))
-		time.Sleep(mostLost)
-
-		status, err := c.Status(patient(t))
-		require.NoError(t, err)
-		for _, n := range s.Nodes {
-			if n.Name == status.Leader {
-				n.Stop()
-			}
-		}
-		for _, name := range s.names() {
-			s.archive.Objects.Delete(name)
-		}
-		for name, content := range other {
-			s.archive.Objects.LoadOrStore(name, content)
-		}
+		c := s.giveUpWhatIsBackedUp()
 		last := save(t, c, proposal(c, "north", "bob"))
 		time.Sleep(mostLost / 2)
 		require.Equal(t, last.Seq, s.backedUp())

@@ -48,7 +48,10 @@ func startShipping(t *testing.T, replicas int) shipper {
 
 func startShippingTo(t *testing.T, replicas int, archive *packtest.Archive) shipper {
 	t.Helper()
-	s := shipper{ledgertest.New(t, replicas), t, archive}
+	return shipper{ledgertest.New(t, replicas), t, archive}.start()
+}
+
+func (s shipper) start() shipper {
 	key, err := keyring.ReaderKey(backupSecret)
 	for _, n := range s.Nodes {
 		n.Window, n.Archive = smallWindow, s.archive

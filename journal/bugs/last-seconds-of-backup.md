@@ -5,6 +5,10 @@
 **Why it stays.** A verdict could be kept from the first only by waiting for the bucket, and every check would then stop with it. A restored ledger cannot be told from a rehearsal, whose log no recovery may take.
 
 **Fixed in part.** The backup also stood still for 30 s after all replicas restarted, in case they were a clone. They now ship early pieces under their epoch's name. Those count only while nobody else has gone on with the series,
-so a ledger that still runs voids its clone's. It needs cluster version 3, and those 30 s are shipped twice. Entries that are packed before they are shipped still wait for the pause to end.
+so a ledger that still runs voids its clone's. It needs cluster version 3, and those 30 s are shipped twice. During an upgrade the pause stays, since 0.6.0 would take early pieces for rows and sweep them away.
 
-**Tests.** `TestTheBackupGoesOnAtOnceAfterARestartOfAll` and `TestARunningLedgerVoidsWhatItsCloneShipsEarly`. `TestKnownALossOfEveryReplicaLosesNoReturnedVerdict` and `TestKnownARestoredLedgerIsBackedUpBeforeItTakesTheArchive` show the rest.
+**Fixed after an erasure.** An erasure or expiry in the last seconds before the stop had the new epoch's first entries packed before they were shipped. That gap lasted until a base could be put.
+The leader that begins an epoch now makes no such pack until 4 s after its comparison with the backup. Its disk is purged that much later, and not while it serves nobody.
+A follower still packs at once, so the gap can return if the lead moves in those seconds.
+
+**Tests.** `TestTheBackupGoesOnAtOnceAfterARestartOfAll`, `TestTheBackupGoesOnAtOnceThoughAnErasureCameJustBeforeTheRestart` and `TestARunningLedgerVoidsWhatItsCloneShipsEarly`. `TestKnownALossOfEveryReplicaLosesNoReturnedVerdict`, `TestKnownTheBackupGoesOnAtOnceAfterARestartDuringAnUpgrade` and `TestKnownARestoredLedgerIsBackedUpBeforeItTakesTheArchive` show the rest.

@@ -13,3 +13,4 @@ The bucket keeps keyed 64-bit hashes of that shard's subjects and contexts, also
 
 **What is left.** A replica forgets them when it restarts, and a shard can stay until the next look. Listing every shard is too slow for each purge: by arithmetic ten years have over six million.
 To cure it by hand, delete every version of each `shard-ID-*` object that has no `search-ID.*` beside it.
+`TestKnownAShardThatLandsLateIsDeletedThoughTheReplicaRestarts` shows it.

@@ -10,6 +10,7 @@
 
 **Cost.** One pass over the whole archive.
 
-**What is left.** Old copies that replace packs which no running replica had missed stay until a scrub meets one with erased data.
+**What is left.** Old copies that replace packs which no running replica had missed stay until a scrub meets one with erased data, as `TestKnownAnErasureIsNotPurgedWhileAnOldPackIsBack` shows.
+The store tells no replica that an object was replaced, and a purged pack keeps its name, so only a look at each object can show it. The delay could be shorter, but not nil.
 
 **Test.** `TestOnePackThatIsBackUnpurgedHasAllPurgedAgain`.

@@ -10,4 +10,7 @@
 
 **Cost.** Up to 64 objects or 64 MiB are read a minute, so damage in a backup of 2 GiB can go unseen for half an hour. Of a piece of the list, only its size and first 4 KiB are compared.
 
+**What is left.** That delay. The store tells nobody of a change, and only a read shows that an object has rotted, so some delay has no fix. Comparing the tags in each listing would find an overwrite within a minute at any size, and was not built.
+`TestKnownDamageToTheBackupIsNoticedAtOnce` shows it.
+
 **Test.** `TestABackupThatIsOverwrittenIsPutThereAgain`, `TestAListThatIsOverwrittenIsPutThereAgain` and `TestANameThatClaimsLaterEntriesDoesNotStopTheBackup`.

@@ -10,6 +10,7 @@
 
 **Wrong guess.** To stop the backup and ask for `take-archive`. A recovery then still had the entries that were given up.
 
-**What is left.** So has a recovery before the new backup is whole.
+**What is left.** So has a recovery before the new backup is whole, as `TestKnownNoRecoveryHasWhatAProofGaveUp` shows.
+To delete the old pieces first would be worse: a merged piece also holds returned verdicts, and it is their only copy outside the replicas.
 
 **Test.** `TestANewLeaderInTheSameEpochDoesNotGoOnWithABackupOfAnotherLog`.

@@ -154,7 +154,7 @@ func (e *engine) packOne() (packed bool, err error) {
 	}
 	// Raft may still read an entry until it has been told that it is applied.
 	upTo, err := ask(e, func() uint64 { return e.reads.applied })
-	if err != nil {
+	if err != nil || e.store.Backlog(1) < 1 && e.awaitsEarlyPieces() {
 		return false, err
 	}
 	e.packing.busy.Store(1)

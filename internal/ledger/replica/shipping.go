@@ -26,6 +26,8 @@ const (
 	shipEvery = 2 * time.Second
 	// A round comes sooner once shipAt verdicts wait, since a large one takes several cores from saves at once.
 	shipAt, shipPause = 3000, 200 * time.Millisecond
+	// earlyPiecesWithin is how soon after its comparison with the backup an epoch should have shipped its first round.
+	earlyPiecesWithin = 2 * shipEvery
 	// backupLateAfter is when its age is a problem, though no request fails. A ledger that has started afresh waits half as long for its claim.
 	backupLateAfter = 90 * time.Second
 	// The ledger records that its backup is behind once that is older than behindAfter, until it is no older than caughtUpAt.
@@ -140,6 +142,20 @@ func (e *engine) mayShipEarly() bool {
 	applied := e.store.Applied()
 	record, _, err := e.store.ArchiveRecord()
 	return err == nil && record.ComparedIn == applied.Epoch && e.store.Original() && earlyPieces.On(applied.Version)
+}
+
+// awaitsEarlyPieces reports whether this leader has begun an epoch, and has yet to have the time to ship its first entries.
+// A removal from before the restart would have them packed at once. That would leave a gap until a base may be put, 30 s later.
+func (e *engine) awaitsEarlyPieces() bool {
+	applied := e.store.Applied()
+	if applied.Epoch == 0 || e.witnessing.proposed.Load() != applied.Epoch || !e.currentStatus().Leader || !e.hasWitness() || !earlyPieces.On(applied.Version) {
+		return false
+	}
+	if !e.compared() {
+		return true
+	}
+	comparedAt := e.witnessing.comparedAt.Load()
+	return comparedAt != nil && time.Since(*comparedAt) < earlyPiecesWithin
 }
 
 func unlessEnded(ctx context.Context, err error) error {
