@@ -78,3 +78,76 @@ func TestKnownACopiedMajorityIsASecondLedger(t *testing.T) {
 		knowntest.Fails(t, "k4-copied-majority", func(t require.TestingT) { require.True(t, found || err != nil, "it denies a returned verdict") })
 	})
 }
+
+func TestKnownWithoutItsCoordinatorAVerdictThatAProofGaveUpIsSigned(t *testing.T) {
+	for name, follow := range map[string]func(*testing.T, missedProof){
+		"a restore": func(t *testing.T, m missedProof) {
+			t.Helper()
+			restoreSurvivor(t, m.Cluster, vfs.NewMem(), m.survivor)
+			m.survivor.Start()
+		},
+		"a force": func(t *testing.T, m missedProof) {
+			t.Helper()
+			m.lost[0].Wipe()
+			m.lost[0].Start()
+			awaitProblem(m.Cluster, m.lost[0], "waiting to hear")
+			keeping(t, m.Cluster, vfs.NewMem())
+			require.NoError(t, m.NewClient(identity.Ledger).ForceRecovery(patient(t), []string{m.survivor.Name}, []string{"client"}))
+		},
+	} {
+		simtest.Run(t, name, func(t *testing.T) {
+			m := missProof(t)
+			m.coordinator.Close()
+			m.Client().Close() // It has the same name.
+			time.Sleep(3 * time.Second)
+			follow(t, m)
+			second, found, err := m.NewClient(identity.Coordinator).Find(patient(t), m.returned.ID)
+			require.NoError(t, err)
+			knowntest.Fails(t, "given-up-verdict-restored", func(t require.TestingT) {
+				require.False(t, found && second.Seq != m.returned.Seq, "it has two verdicts")
+			})
+		})
+	}
+}
+
+func TestKnownACoordinatorThatWasPutBackPassesForHeard(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		cluster, coordinator := startListed(t, version.Newest, disk)
+		leader, followers := cluster.Roles()
+		old := disk.CrashClone(vfs.CrashCloneCfg{})
+		save(t, coordinator, proposal(coordinator, "north", "bob"))
+		coordinator.Close()
+		cluster.Client().Close()
+		ledgertest.PowerCut(0, leader, followers[0], followers[1])
+		leader.Start()
+		keeping(t, cluster, old)
+		time.Sleep(3 * time.Second)
+		taken, restored := restoreSurvivor(t, cluster, vfs.NewMem(), leader)
+		knowntest.Fails(t, "restore-without-marks", func(t require.TestingT) {
+			require.False(t, restored.Verdicts < 2 && len(taken.Unheard) == 0, "a returned verdict is set aside, and its coordinator is not named")
+		})
+	})
+}
+
+func TestKnownAnUpgradedClonesCredentialsRaiseTheRealClustersVersion(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.StartAt(t, 1, version.V1)
+		clone, credentials := cluster.Twin(cluster.Nodes[0]), cluster.Authority.Issue(identity.Coordinator, "other")
+		cluster.Nodes[0].Stop()
+		clone.Start()
+		inClone := ledger.NewClient(credentials, []string{clone.Addr})
+		_, err := inClone.RaiseVersion(patient(t), version.Newest)
+		require.NoError(t, err)
+		inClone.Close()
+		clone.Stop()
+		cluster.Nodes[0].Start()
+		require.False(t, raised(t, cluster.Client()))
+
+		back := ledger.NewClient(credentials, cluster.Addrs())
+		defer back.Close()
+		_, _ = back.Head(within(t, 5*time.Second), "north") // It may be refused.
+		finished := raised(t, cluster.Client())
+		knowntest.Fails(t, "clone-credentials-raise-version", func(t require.TestingT) { require.False(t, finished) })
+	})
+}

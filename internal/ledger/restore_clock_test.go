@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/replica"
+	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -76,4 +78,40 @@ func restoreAfterAForceOnAClockAhead(t *testing.T, forgets int) {
 	restore()
 	_, err := c.Head(patient(t), "north")
 	require.NoError(t, err)
+}
+
+func TestTwoRestoresInOneMillisecondShareNoChallengeAndNoNumber(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 1)
+		n, c, tape := cluster.Nodes[0], cluster.Client(), backUp(t, cluster)
+		var disks [2]*vfs.MemFS
+		var restored [2]backup.Restored
+		n.Kill()
+		for i := range disks {
+			var err error
+			n.Disk = vfs.NewCrashableMem()
+			restored[i], err = restore(t, tape, n)
+			require.NoError(t, err)
+			disks[i] = n.Disk
+		}
+		require.Equal(t, restored[0].History, restored[1].History)
+		n.Disk = disks[0]
+		n.Start()
+		cluster.AwaitReady()
+		p := proposal(c, "north", "ann")
+		first := save(t, c, p)
+		n.Kill()
+		time.Sleep(time.Millisecond)
+
+		n.Disk, n.Credentials = disks[1], vfs.NewCrashableMem()
+		c.Close()
+		n.Start()
+		unaware := cluster.NewClient(identity.Coordinator)
+		_, err := unaware.Save(patient(t), p)
+		require.ErrorIs(t, err, ledger.ErrExpired)
+		require.Greater(t, save(t, unaware, proposal(unaware, "north", "bob")).Seq, first.Seq)
+		unaware.Require(c.Mark())
+		_, err = unaware.Head(within(t, 5*time.Second), "north")
+		require.ErrorIs(t, err, rpc.ErrRolledBack)
+	})
 }

@@ -10,3 +10,7 @@
 
 **Why the leader cannot tell.** In both cases the node has the same keys and a later version, and the log lacks the raise. The only difference is which copy the operator calls real.
 A leader could refuse such a node while it hears one that is too old, but a real recovery would then wait for a person.
+
+That was tried on paper, and is no cure. The real cluster's older nodes may be down, or be verifiers, which no replica hears. And once every node runs the new release, nothing is refused, and the raise still ends the way back.
+
+**Test.** `TestKnownAnUpgradedClonesCredentialsRaiseTheRealClustersVersion` is expected to fail.

@@ -15,5 +15,6 @@
 **`backup` foretold too few.** It counted only the entries that the survivor had not applied. It now counts all that a restore sets aside.
 
 **What is left.** The fix needs [every coordinator](stale-mark-sets-returned-verdicts-aside.md) to run, with marks that reach back to before the proof, and entries that the survivor has not packed.
+With one coordinator given up, the survivor and the rest hold just what they would if that coordinator had returned the verdicts and the proof had kept them. To set them aside [lost returned verdicts](stale-mark-sets-returned-verdicts-aside.md), so they are signed.
 
-**Tests.** `TestARestoreSetsAsideWhatAProofGaveUp` and `TestAForceDoesNotSignWhatAProofGaveUp`.
+**Tests.** `TestARestoreSetsAsideWhatAProofGaveUp` and `TestAForceDoesNotSignWhatAProofGaveUp`. `TestKnownWithoutItsCoordinatorAVerdictThatAProofGaveUpIsSigned` is expected to fail.

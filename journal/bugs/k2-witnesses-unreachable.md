@@ -16,4 +16,6 @@ With an archive in reach, [the backup stops such a ledger](rollback-of-every-nod
 
 A second developer (a model) checked this by reading. The argument holds for verifiers that are put back. It does not for those that were only away: a coordinator could have most verifiers keep its mark before it returns a verdict. That would add a round trip to most verifiers to each check, and stop checks when half are down. It was not tried in code.
 
+A third tried it on paper. It cures the case of verifiers that were only away, since the half that a start hears then includes one with the mark. It fails as soon as that one verifier is put back with the replicas. [Its cost](k4-copied-majority.md#the-verifiers-as-arbiters) is that of the cure for copied majorities, and it was not built either.
+
 **Test.** `TestAFewVerifiersAreNoWitnessAgainstARollback`. `TestKnownARollbackPassesIfMostVerifiersKnowNoBetter` is expected to fail.

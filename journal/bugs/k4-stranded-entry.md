@@ -12,6 +12,8 @@
 That cured the case with three replicas, for one more sync in each save. It did not cure it with five, where a follower can be cut off with the leader. The note needed its own file and writer: in `ledger-progress` it waited behind the log's next write.
 It was undone before any release, because [an old note dropped a returned verdict](old-note-drops-a-returned-verdict.md).
 
+Marks on most verifiers, or a lease from them, would not help: the verifiers are put back too.
+
 With an archive in reach, [the backup stops such a ledger](rollback-of-every-node.md) if it has any of the lost verdicts.
 
 **Test.** `TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices` is expected to fail.

@@ -1,6 +1,6 @@
 # One follower's grace delays every failover
 
-**Open.** It came with [the fix for a full link](capacity-falls.md), and has no test.
+**Open.** It came with [the fix for a full link](capacity-falls.md).
 
 **Found by** the tester of that fix (a model), on real processes.
 
@@ -9,3 +9,7 @@
 **Cause.** That follower does not count the ticks that its grace excuses, so `doubtLeader` refuses the healthy follower's pre-vote.
 
 **Tried.** Counting excused ticks in `doubtLeader` gave 0.30 and 0.36 s. But one run of a fall in capacity then had an election, on crowded cores and with no run beside it to compare. So it was left out.
+
+A second developer (a model) confirmed the cause in the simulation. To the follower that has grace, the two cases look alike: it has a queue on its way to the leader, the leader falls silent, and a peer campaigns. Only the candidate knows whether its own way had a queue, and at the start of a fall in capacity it may not know yet. An election on a full link costs far more than this second, so the grace stays.
+
+**Test.** `TestKnownOneFollowersGraceDelaysAFailover` is expected to fail.

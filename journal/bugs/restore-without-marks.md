@@ -11,4 +11,6 @@
 **Narrowed.** A backup with no leader now has the survivor commit what the archive's backup confirms, as a force does. Without `--archive`, `restore` and `recover` name the archive that the ledger records, and need `--accept-loss`.
 A second developer (a model) checked the rest of the argument, and found no way round it when no archive and no mark has the verdict. A running coordinator already passes other nodes' marks on.
 
-**Tests.** `TestTheArchiveConfirmsASurvivorsLastVerdict`. `lab/known/restore-without-marks.sh` is expected to fail.
+**A coordinator that was put back** has lost its last marks too, but passes for heard, so the restore does not name it. Nothing tells its folder from a current one after a power cut, when every coordinator has restarted. To name them all then would teach operators to give the flag unread. The restore still counts those verdicts and needs `--accept-loss`.
+
+**Tests.** `TestTheArchiveConfirmsASurvivorsLastVerdict`. `lab/known/restore-without-marks.sh` and `TestKnownACoordinatorThatWasPutBackPassesForHeard` are expected to fail.

@@ -13,4 +13,9 @@ The two sets overlap, and a verifier begins each stream with its notes. So the l
 
 **Open.** A copy whose witness is another coordinator waits for no verifier, or no coordinator could start while most are down. And a verifier writes its notes to disk only once a second.
 
-**Tests.** `TestAfterAProofACoordinatorServesOnlyOnceMostVerifiersHaveItsMark` and `TestAStartWaitsUntilHalfOfTheVerifiersHaveItsMark`.
+**Cures that were tried on paper,** by a second developer (a model).
+
+- The copy waits until its witness's note has a mark at or past its own first one. But a note has the latest mark that its writer has heard of. A witness that has already promised can get the copy's mark from one verifier and hand it back. Two copied coordinators can also vouch for each other. It would take a new kind of note, with only the writer's own mark, from a coordinator that serves.
+- The coordinator waits for the verifiers' next write, and calls again. That adds 1 to 5 s to each restart beside a dead replica, and proves nothing of a verifier whose disk has failed, since that one goes on answering. It would take an answer that says what is on disk, which is [a part of the cure for copied majorities](k4-copied-majority.md).
+
+**Tests.** `TestKnownAStartOnAnotherCoordinatorsWordLeavesItsMarkWithNoWitness` and `TestKnownACopyOfACoordinatorServesTheOriginalsWhileItPromisesToATwin` are expected to fail. None restarts a verifier. The fix has `TestAfterAProofACoordinatorServesOnlyOnceMostVerifiersHaveItsMark` and `TestAStartWaitsUntilHalfOfTheVerifiersHaveItsMark`.
