@@ -2190,7 +2190,8 @@ components:
         previous:
           description: >-
             The token of the subject's last verdict, of any key and region. It needs near_km, and can only add the doubt
-            impossible_travel. One that is forged, of another subject, or signed by a revoked key gets bad_previous.
+            impossible_travel. One that names an unknown or revoked key gets bad_previous, so ask again without it.
+            One that is cut, altered or of another subject gets bad_request.
           type: string
           minLength: 1
         trigger: {$ref: '#/components/schemas/Trigger'}

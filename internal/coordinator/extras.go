@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"encoding/hex"
+	"errors"
 	"slices"
 
 	"regioncheck/api"
@@ -61,11 +62,13 @@ func (c *Coordinator) extrasOf(a *admitted, form sig.Form) (extras challenge.Ext
 // originOf checks the previous verdict, although it can only add a doubt, since that doubt is signed and kept against the subject.
 func (c *Coordinator) originOf(a *admitted, dated bool) (*api.Origin, error) {
 	previous, err := signed.Open[api.Claims](a.Previous, c.Keys.JWKS().Keys, api.VerdictType)
-	if err != nil {
-		return nil, api.Refuse(api.CodeBadPrevious, "previous is not a verdict that the service signed: %.200v", err)
-	}
-	if previous.Tenant != a.tenant || previous.Subject != a.Subject {
-		return nil, api.Refuse(api.CodeBadPrevious, "previous is a verdict of another tenant or subject")
+	switch {
+	case errors.Is(err, signed.ErrUnknownKey): // Callers ask again without it, so no fault of theirs may get this code.
+		return nil, api.Refuse(api.CodeBadPrevious, "previous names an unknown or revoked signing key: ask again without it")
+	case err != nil:
+		return nil, api.Refuse(api.CodeBadRequest, "previous is not a token as the service signed it, so check that its store keeps it whole: %.200v", err)
+	case previous.Tenant != a.tenant || previous.Subject != a.Subject:
+		return nil, api.Refuse(api.CodeBadRequest, "previous is a verdict of another tenant or subject")
 	}
 	from := decision.OriginOf(previous, a.now.Ms/1000)
 	if erased := c.Catalog.Snapshot().RecentlyErased(a.tenant, a.Subject, a.now.Ms); previous.Seq <= erased.UpTo || erased.Covers(from) {

@@ -316,17 +316,20 @@ func TestThePreviousVerdictMustBeTheSubjectsOwn(t *testing.T) {
 		_, token := r.prove(r.askFrom(recordtest.Denver), fibre)
 		_, foreign := other.prove(other.askFrom(recordtest.Denver), fibre)
 		ask := r.askFrom(durango)
-		for _, ask.Previous = range []string{"x", foreign, token[:len(token)-86] + foreign[len(foreign)-86:]} {
-			assert.Equal(t, api.CodeBadPrevious, r.refusal(ask))
+		ask.Previous = foreign
+		assert.Equal(t, api.CodeBadPrevious, r.refusal(ask), "only this refusal has a session ask again without it")
+		forged := token[:len(token)-86] + foreign[len(foreign)-86:]
+		for _, ask.Previous = range []string{"x", forged, token[:len(token)/2], token[:len(token)-2], token + "\n", `"` + token + `"`} {
+			assert.Equal(t, api.CodeBadRequest, r.refusal(ask))
 		}
 		ask.Previous = token
 		r.change(func(tx *catalog.Tx) {
 			catalog.Tenants.Put(tx, "rival", catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})
 		})
 		_, err := r.Issue(t.Context(), "rival", ask)
-		assert.Equal(t, api.CodeBadPrevious, codeOf(err))
+		assert.Equal(t, api.CodeBadRequest, codeOf(err))
 		ask.Subject = "bob"
-		assert.Equal(t, api.CodeBadPrevious, r.refusal(ask))
+		assert.Equal(t, api.CodeBadRequest, r.refusal(ask))
 	})
 }
 
