@@ -12,6 +12,6 @@
 
 **Elsewhere.** `Redo` is the only other maker of erasures in a coordinator. It repeats a listed erasure with the same bounds.
 
-**Cost.** A verdict that is saved while an erasure is being made keeps its erased origin again, as in 0.6.0. Erasing the subject again removes it.
+**Cost.** None now. A verdict that is saved while an erasure is being made is covered by that one erasure, through [a pause at the leader](erased-place-returns.md).
 
 **Test.** `TestARequestErasesNothingAfterItsErasureIsSaved`.

@@ -105,7 +105,7 @@ func (k Kind) NextProposal(b []byte) (p Proposal, size int, err error) {
 	if size, err = l.Read(k, b); err != nil {
 		return Proposal{}, 0, err
 	}
-	return Proposal{ID: l.ID, Tenant: string(l.Tenant), Subject: string(l.Subject), ExpiresMs: l.ExpiresMs, Body: l.Body, CatalogRev: l.CatalogRev}, size, nil
+	return l.Proposal(), size, nil
 }
 
 // Logged is a Proposal whose names share memory with its encoding, so that reading it allocates nothing.
@@ -114,6 +114,11 @@ type Logged struct {
 	Tenant, Subject, Body []byte
 	ExpiresMs             int64
 	CatalogRev            uint64
+}
+
+// Proposal returns it with names of its own.
+func (l *Logged) Proposal() Proposal {
+	return Proposal{ID: l.ID, Tenant: string(l.Tenant), Subject: string(l.Subject), ExpiresMs: l.ExpiresMs, Body: l.Body, CatalogRev: l.CatalogRev}
 }
 
 // Read reads the start of the payload of a command of that kind, and returns the size of the proposal.

@@ -13,13 +13,14 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := txn.List(); err != nil {
+	list, err := txn.List()
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
 	}
 	if txn.Writes(entry.VersionKey) || txn.Writes(entry.CoordinatorsKey) {
 		return nil, fmt.Errorf("%w: only the ledger writes the cluster version and the list of coordinators", entry.ErrInvalid)
 	}
-	outcome, err := e.propose(entry.KindTxn, request)
+	outcome, err := e.proposeCovering(request, list.Removals)
 	if err != nil {
 		return nil, err
 	}

@@ -93,7 +93,7 @@ func newEngine(r *Replica) (*engine, error) {
 	e.note = store.NoteKeeper{FS: r.cfg.CredentialsFS, Path: r.cfg.CredentialsFS.PathJoin(r.cfg.Credentials, store.NoteFile), Replica: r.cfg.Identity.Name}
 	resume := r.resume
 	r.resume = nil
-	e.proposals = proposals{proposed: map[entry.Position]*proposal{}, pacer: time.NewTimer(0), finish: e.finishSave}
+	e.proposals = proposals{proposed: map[entry.Position]*proposal{}, pauses: pauses{}, pacer: time.NewTimer(0), finish: e.finishSave}
 	began := time.Now()
 	err := e.open()
 	if err != nil {

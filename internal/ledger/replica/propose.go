@@ -24,6 +24,8 @@ type proposal struct {
 	kind    entry.Kind
 	payload []byte
 	done    chan decision // nil if it is made of saves
+	// prepare, if set, may change the payload in the turn that makes it an entry.
+	prepare func()
 
 	saves      []*saveRequest // all of one epoch
 	bytes      int            // of their payloads
@@ -56,16 +58,28 @@ type proposals struct {
 	pacer   *time.Timer
 	pacing  bool
 	scratch []byte // in which an entry is put together
+	pauses  pauses
 	// finish replies to a request whose results are all decided.
 	finish func(*saveRequest)
 }
 
 // propose returns the outcome of a command once it is applied.
 func (e *engine) propose(kind entry.Kind, payload []byte) (store.Outcome, error) {
-	if e.lacksRoom() && !e.mayUseReserve(kind, payload) {
-		return store.Outcome{}, errNoRoom
+	p, err := e.newProposal(kind, payload)
+	if err != nil {
+		return store.Outcome{}, err
 	}
-	p := &proposal{kind: kind, payload: payload, done: make(chan decision, 1)}
+	return e.submit(p)
+}
+
+func (e *engine) newProposal(kind entry.Kind, payload []byte) (*proposal, error) {
+	if e.lacksRoom() && !e.mayUseReserve(kind, payload) {
+		return nil, errNoRoom
+	}
+	return &proposal{kind: kind, payload: payload, done: make(chan decision, 1)}, nil
+}
+
+func (e *engine) submit(p *proposal) (store.Outcome, error) {
 	e.post(func() { e.proposals.pending = append(e.proposals.pending, p) })
 	return e.decided(p)
 }
@@ -79,7 +93,9 @@ func (e *engine) decided(p *proposal) (store.Outcome, error) {
 }
 
 // addSaves puts a request's saves in the entry that is waiting, or starts another.
-func (ps *proposals) addSaves(s *saveRequest) {
+// A request whose saves are all refused joins one too, so that a majority confirms its other results.
+func (ps *proposals) addSaves(s *saveRequest, term uint64) {
+	ps.pauses.refusePaused(s, term)
 	if last := len(ps.pending) - 1; last < 0 || !ps.pending[last].hasRoom() || ps.pending[last].saves[0].epoch != s.epoch {
 		ps.pending = append(ps.pending, &proposal{kind: entry.KindSave})
 	}
@@ -117,6 +133,9 @@ func (e *engine) proposePending() {
 		if p.saves != nil && p.saves[0].epoch != e.store.Applied().Epoch { // It ended while they waited.
 			ps.decide(p, decision{err: errNewEpoch})
 			continue
+		}
+		if p.prepare != nil {
+			p.prepare()
 		}
 		command := entry.Command{Kind: p.kind, TimeMs: e.clock.NowMs(), Payload: p.payload}
 		data := command.Append(ps.scratch)

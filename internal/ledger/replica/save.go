@@ -125,7 +125,7 @@ func (e *engine) proposeSaves(s *saveRequest) {
 		s.reply(nil, errNoRoom)
 	case e.spreading():
 		s.reply(nil, errSpreading)
-	case !e.post(func() { e.proposals.addSaves(s) }):
+	case !e.post(func() { e.proposals.addSaves(s, e.status.Term) }):
 		s.reply(nil, errStopped)
 	}
 }

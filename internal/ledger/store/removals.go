@@ -45,6 +45,11 @@ func (snap *Snapshot) Removals() (all []entry.Removal, err error) {
 	return all, cmp.Or(unread, err)
 }
 
+// stale reports whether a proposal was judged before a revocation, or before its subject's erasure.
+func (s *Store) stale(p *entry.Logged, next *Applied) bool {
+	return p.CatalogRev < next.revokedRev || s.erasedSinceJudged(p, next)
+}
+
 // erasedSinceJudged reports whether a proposal may hold a place of its subject's that its coordinator did not know to be erased.
 func (s *Store) erasedSinceJudged(p *entry.Logged, next *Applied) bool {
 	if p.CatalogRev >= next.Rev || !entry.VoidingErasures.On(next.Version) {

@@ -68,7 +68,7 @@ func (s *Store) applySaves(batch *pebble.Batch, next *Applied, command entry.Com
 		case taken:
 		case expired:
 			result.Err = entry.ErrExpired
-		case p.CatalogRev < next.revokedRev || s.erasedSinceJudged(&p, next):
+		case s.stale(&p, next):
 			result.Err = entry.ErrStale
 		default:
 			t, err := s.extend(next, &p)

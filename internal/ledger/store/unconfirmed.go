@@ -16,7 +16,8 @@ import (
 func (s *Store) setAside(batch *pebble.Batch, next *Applied, command entry.Command) error {
 	var txn entry.Txn
 	for rest := command.Payload; len(rest) > 0; {
-		p, size, err := command.Kind.NextProposal(rest)
+		var p entry.Logged
+		size, err := p.Read(command.Kind, rest)
 		if err != nil {
 			return err
 		}
@@ -24,10 +25,10 @@ func (s *Store) setAside(batch *pebble.Batch, next *Applied, command entry.Comma
 		// These would have been refused. Has may differ among replicas, but only for one that has expired.
 		if taken, err := s.Has(p.ID); err != nil {
 			return err
-		} else if taken || p.ExpiresMs < next.TimeMs || p.CatalogRev < next.revokedRev {
+		} else if taken || p.ExpiresMs < next.TimeMs || s.stale(&p, next) {
 			continue
 		}
-		kv, err := entry.SetAsideOf(&p, command.TimeMs)
+		kv, err := entry.SetAsideOf(new(p.Proposal()), command.TimeMs)
 		if err != nil {
 			return err
 		}

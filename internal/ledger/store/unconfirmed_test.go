@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 )
 
@@ -148,6 +149,27 @@ func TestOnlyWhatCouldHaveBeenReturnedIsSetAside(t *testing.T) {
 		found, err := f.versions(entry.Txn{Put: []entry.KV{kv}})
 		require.NoError(t, err)
 		require.Equal(t, p == &open, found[kv.Key].live, p.Subject)
+	}
+}
+
+func TestAVerdictThatWasJudgedBeforeItsSubjectsErasureIsNotSetAside(t *testing.T) {
+	f := newFixture(t)
+	f.commit(entry.Raise{To: version.V3}.Command(0))
+	erasure := entry.Removal{ID: "ann", Tenant: "north", Subject: entry.SubjectHash("north", "ann"), VoidsSaves: true}
+	kv, err := erasure.KV()
+	require.NoError(t, err)
+	erased := f.commit(entry.Command{Kind: entry.KindTxn, Payload: entry.Txn{Put: []entry.KV{kv}}.Append(nil, entry.TxnID{1})}).Rev
+	before, after, other := proposal(1000, 1, "ann"), proposal(1000, 2, "ann"), proposal(1000, 3, "bob")
+	before.CatalogRev, after.CatalogRev, other.CatalogRev = erased-1, erased, erased-1
+	tail := saves(1000, before, after, other)
+	tail.Kind = entry.KindUnconfirmedSave
+	f.commitRecovered(tail)
+	for i, p := range []*entry.Proposal{&before, &after, &other} {
+		kv, err := entry.SetAsideOf(p, tail.TimeMs)
+		require.NoError(t, err)
+		found, err := f.versions(entry.Txn{Put: []entry.KV{kv}})
+		require.NoError(t, err)
+		require.Equal(t, p != &before, found[kv.Key].live, i)
 	}
 }
 

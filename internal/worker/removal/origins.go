@@ -6,13 +6,12 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// A verdict holds the place of the subject's previous one, as its origin of travel. Two rules keep an erased place from
+// A verdict holds the place of the subject's previous one, as its origin of travel. Three rules keep an erased place from
 // returning that way:
 //
 //   - A coordinator that knows of the erasure gives no challenge that origin, and saves no open check that has it.
 //   - The ledger refuses a save of the subject that was judged without knowing of the erasure.
-//
-// A verdict that is saved while the erasure is being made is above its last number, so it stays whole, with its origin.
+//   - The ledger's leader refuses an erasure that a verdict of the subject may have overtaken, so it is made again.
 
 // putErasure makes an erasure that reaches to the present, but for any least age. That is at least a day, so under one no
 // open check has an erased origin.

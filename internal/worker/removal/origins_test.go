@@ -16,6 +16,7 @@ import (
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/wire"
 )
 
 // counting is a ledger in which something happens while an erasure counts its verdicts.
@@ -95,4 +96,38 @@ func TestARequestErasesNothingAfterItsErasureIsSaved(t *testing.T) {
 			require.GreaterOrEqual(t, left, 2)
 		})
 	}
+}
+
+func TestAnErasureCoversAVerdictThatIsSavedWhileItIsMade(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.overtake(t)
+	erasure, err := r.eraser.Erase(t.Context(), "ann")
+	require.NoError(t, err)
+	require.Zero(t, r.whole(t, "ann"))
+	require.EqualValues(t, 2, erasure.Verdicts)
+	require.EqualValues(t, 2, erasure.UpTo)
+}
+
+func TestAnErasureEndsHoweverBusyItsSubjectIs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var results []error
+	r.service.Ledger = counting{r, func() {
+		now := ledgertest.Now(r.Client)
+		p := ledger.Proposal{ID: wire.ChallengeID{0xff, byte(len(results))}, Tenant: "north", Subject: "ann", Epoch: now.Epoch, ExpiresMs: now.Ms + 600_000}
+		_, err := r.Save(t.Context(), p)
+		results = append(results, err)
+		r.save(t, "bob")
+	}}
+	_, err := r.eraser.Erase(t.Context(), "ann")
+	require.NoError(t, err)
+	require.Len(t, results, 2)
+	require.NoError(t, results[0])
+	require.ErrorIs(t, results[1], ledger.ErrStale, "the subject is paused during the second attempt")
+	require.Zero(t, r.whole(t, "ann"))
+	require.Equal(t, 2, r.whole(t, "bob"))
+
+	r.checkAnn(t, nil)
+	require.Equal(t, 1, r.whole(t, "ann"), "the pause ends with the erasure")
 }
