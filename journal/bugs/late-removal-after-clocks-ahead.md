@@ -12,6 +12,15 @@ first later history begins. It keeps its whole extent for further restores. A se
 
 An expiry that was cut down used to leave the verdicts with the future numbers in lost packs. It is now treated as [an erasure is](../review-late-lists.md): they leave the files that were moved aside, and a stray pack that has any holds the purge up until `replica stray-packs`. `TestALateExpiryReachesALostHistorysPacks` shows that.
 
+Two more ways were found by reading, and then shown in tests by a developer (a model):
+
+| What went wrong | Fix |
+|---|---|
+| A restored ledger dropped an erasure from the archive's list if its numbers were above the ledger's own, so the verdicts were served again | An earlier history's erasure is taken, and cut down as any other |
+| An erasure that was dated ahead removed a server that had been enrolled under the same name after the restore | An enrolment is also spared if it is dated after every date that the log had reached at the restore |
+
+**Wrong guess.** That a list which is applied before the first epoch, and so is not cut down, would take later verdicts. Their numbers then jump above it.
+
 **Not chosen.** These were reasoned through, and not built.
 
 | Option | Why not |
@@ -23,7 +32,9 @@ An expiry that was cut down used to leave the verdicts with the future numbers i
 **Limits,** by reading. Each needs such a jump or a wrong clock at a restore, and then a recovery that loses it.
 
 - Histories are still ordered by the clocks of the machines that began them.
-- A running ledger takes no removal with such numbers from the archive's list. If that is the only list, and a watched server is erased again from it, that goes by the whole numbers.
-- Which enrolments are erased again still goes by the erasure's date.
+- A running ledger takes no expiry with such numbers from the archive's list, and its next expiry makes up for that. Nor does one at cluster version 1 take such an erasure.
+- If the backup itself has dates from clocks that were ahead, those decide which enrolments are erased again: `TestKnownAServerThatWasEnrolledWhileClocksWereAheadIsNotErasedAgain`.
+  An enrolment keeps only the date at which its name got its key. Telling that key's history from the date of a later edit was not built, since a wrong guess removes a live server.
 
-**Tests.** `TestALateRemovalCoversNoVerdictOfALaterHistory`, `TestALateRemovalCoversTheVerdictsOfItsOwnHistory`, `TestRemovalsNameTheHistoryOfTheirNumbers` and `TestAServerIsErasedAgainOnlyAsFarAsTheLedgerAppliedItsErasure`.
+**Tests.** `TestALateRemovalCoversNoVerdictOfALaterHistory`, `TestALateRemovalCoversTheVerdictsOfItsOwnHistory`, `TestRemovalsNameTheHistoryOfTheirNumbers`,
+`TestAnErasureWithNumbersFromClocksThatWereAheadOutlastsARestore`, `TestAnErasureThatWasDatedAheadTakesNoServerFromAfterTheRestore` and `TestAServerIsErasedAgainOnlyAsFarAsTheLedgerAppliedItsErasure`.

@@ -156,7 +156,7 @@ func (e *engine) readArchivedList(ctx context.Context, history entry.History) er
 	case len(faults) > 0:
 		e.cfg.Log.Warn("part of the archive's list cannot be verified now, so only what the recovery took from it is applied", "objects", faults)
 	}
-	list.Removals = slices.DeleteFunc(list.Removals, func(r entry.Removal) bool { return numberedIn(history, r) })
+	list.Removals = slices.DeleteFunc(list.Removals, func(r entry.Removal) bool { return numberedIn(history, r) && !e.cutsDown(r) })
 	return e.takeFromArchivedList(list)
 }
 
@@ -237,6 +237,13 @@ func (e *engine) takeSurveyed(ctx context.Context, survey *store.ListSurvey) (er
 // numberedIn reports whether a removal's numbers reach into a history.
 func numberedIn(history entry.History, r entry.Removal) bool {
 	return max(r.UpTo, r.LostUpTo) >= history.Floor()
+}
+
+// cutsDown reports whether a removal is an earlier history's erasure, which this ledger ends where its own begins.
+// Its numbers can be higher than this history's if they jumped while clocks were ahead.
+func (e *engine) cutsDown(r entry.Removal) bool {
+	applied := e.store.Applied()
+	return !r.Expiry() && r.MadeIn != 0 && r.MadeIn < applied.History && steadyTime.On(applied.Version)
 }
 
 // renumberAll fits the list of an abandoned history to this ledger. It drops the expiries of that history's verdicts.

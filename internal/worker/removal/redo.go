@@ -28,9 +28,22 @@ func ErasingAgain(snapshot *catalog.Snapshot, tenant string) func(name string, s
 	waiting := erasedServers.Waiting(snapshot)
 	return func(name string, sinceMs int64) bool {
 		return slices.ContainsFunc(waiting, func(r ledger.Removal) bool {
-			return r.Tenant == tenant && sinceMs <= r.AtMs && r.Subject == entry.SubjectHash(tenant, name)
+			return r.Tenant == tenant && r.Subject == entry.SubjectHash(tenant, name) && sinceMs <= enrolledBy(snapshot, &r)
 		})
 	}
+}
+
+// enrolledBy returns the last date on which an enrolment that a lost erasure took can have begun. That is the erasure's own,
+// unless this log had not come so far when a recovery gave the erasure's history up: its clocks may have been ahead.
+func enrolledBy(snapshot *catalog.Snapshot, erasure *ledger.Removal) int64 {
+	var reachedMs int64
+	for _, start := range snapshot.Timeline().Starts() {
+		reachedMs = max(reachedMs, start.BeforeMs-start.UnmeasuredMs)
+		if erasure.MadeIn != 0 && start.Begins > erasure.MadeIn {
+			return min(erasure.AtMs, reachedMs)
+		}
+	}
+	return erasure.AtMs
 }
 
 // forget deletes what the catalog holds of an erasure's subject, in a way that outlasts a recovery.
@@ -54,6 +67,7 @@ func (s *Service) forget(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 // Redo erases the enrolments that a recovery has brought back. No hold stops it, since none stopped the erasure.
 func (s *Service) Redo(ctx context.Context) error {
 	return erasedServers.Run(ctx, s.Catalog, func(tx *catalog.Tx, erasure ledger.Removal) error {
+		erasure.AtMs = enrolledBy(tx.Snapshot(), &erasure)
 		name, err := s.Erased(ctx, tx, &erasure)
 		if err != nil || name == "" {
 			return err
