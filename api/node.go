@@ -49,6 +49,8 @@ type Node struct {
 	CertificateExpires time.Time `json:"certificate_expires"`
 	// Fingerprint is that certificate's SHA-256, in hex.
 	Fingerprint string `json:"fingerprint,omitzero"`
+	// PublicKey is the one in force: a verifier's reports are checked with it, and a coordinator's keyring is encrypted to it.
+	PublicKey Bytes `json:"public_key,omitzero"`
 	// Rotating says that it has yet to replace keys that it was told to.
 	Rotating bool `json:"rotating"`
 	// JoinKey is the public key that it traded its join token with, if it had one.

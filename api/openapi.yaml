@@ -3128,6 +3128,7 @@ components:
         authority: {type: string, description: The id of the key that issued the certificate that it uses.}
         certificate_expires: {type: string, format: date-time}
         fingerprint: {type: string, description: "That certificate's SHA-256, in hex."}
+        public_key: {type: string, description: "The one in force: a verifier's reports are checked with it, and a coordinator's keyring is encrypted to it."}
         rotating: {type: boolean, description: Says that it has yet to replace keys that it was told to.}
         join_key: {type: string, description: 'The public key that it traded its join token with, if it had one.'}
         version: {type: string, description: 'Its release, if it has checked in lately.'}

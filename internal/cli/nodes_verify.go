@@ -12,26 +12,30 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client/operator"
-	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/cluster/credentials"
 )
 
 func (a *app) nodesFingerprintCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "fingerprint CREDENTIALS...",
-		Short:   "Print the fingerprint of the certificate in a node's credentials folder",
-		Long:    `Print the name and the certificate's fingerprint in each credentials folder, for "nodes verify". They are not secret.`,
+		Short:   "Print the fingerprint of the keys in a node's credentials folder",
+		Long:    `Print the name, the certificate's fingerprint and the public key in each credentials folder, for "nodes verify". They are not secret.`,
 		Example: "  regioncheck nodes fingerprint cluster/nodes/* >> own-nodes",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			byName := map[string]string{}
 			var lines []string
 			for _, dir := range args {
-				id, err := identity.Load(dir)
+				id, state, err := credentials.Load(dir)
 				if err != nil {
 					return err
 				}
-				byName[id.Name] = id.Self().Fingerprint
-				lines = append(lines, id.Name+" "+id.Self().Fingerprint)
+				public, err := state.PublicKey()
+				if err != nil {
+					return err
+				}
+				byName[id.Name] = fingerprintOf(id.Self().Fingerprint, public)
+				lines = append(lines, id.Name+" "+byName[id.Name])
 			}
 			return a.say(cmd, byName, "%s", strings.Join(lines, "\n"))
 		},
@@ -42,7 +46,7 @@ func (a *app) nodesVerifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check that every node runs on a machine of yours",
-		Long: `Check that every node's certificate is in FILE, which holds what "nodes fingerprint" prints on your own machines.
+		Long: `Check that every node's certificate and public key are in FILE, which holds what "nodes fingerprint" prints on your own machines.
 After a theft, run both once the old authority is revoked. It exits with 3 if another machine could act as a node.`,
 		Example: "  regioncheck nodes verify own-nodes",
 		Args:    cobra.ExactArgs(1),
@@ -62,18 +66,27 @@ After a theft, run both once the old authority is revoked. It exits with 3 if an
 			if err := verifyNodes(nodes, ring, string(own)); err != nil {
 				return err
 			}
-			return a.say(cmd, nodes, "All %d nodes use certificates from your machines.", len(nodes))
+			return a.say(cmd, nodes, "All %d nodes use keys from your machines.", len(nodes))
 		}),
 	}
 }
 
+// fingerprintOf joins a certificate's fingerprint and the node's public key, if it has one.
+func fingerprintOf(certificate string, publicKey []byte) string {
+	return strings.TrimSpace(fmt.Sprintf("%s %x", certificate, publicKey))
+}
+
 func verifyNodes(nodes []api.Node, ring api.Keyring, own string) error {
+	ownLines := map[string]bool{}
+	for line := range strings.Lines(own) {
+		ownLines[strings.Join(strings.Fields(line), " ")] = true
+	}
 	var strangers []string
 	for _, node := range nodes {
 		if node.Fingerprint == "" {
 			return fmt.Errorf("the coordinator gives no fingerprint of %s: upgrade the coordinators", node.Name)
 		}
-		if !strings.Contains(own, node.Fingerprint) {
+		if !ownLines[node.Name+" "+fingerprintOf(node.Fingerprint, node.PublicKey)] {
 			strangers = append(strangers, node.Name)
 		}
 	}

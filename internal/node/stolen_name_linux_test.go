@@ -18,16 +18,21 @@ import (
 	"regioncheck/internal/pki/keyring"
 )
 
+// stolenRegistry is that of the thief of c1.
+func (c *cluster) stolenRegistry() *enrol.Registry {
+	_, stolen := c.credentialsOf("c1")
+	return &enrol.Registry{Catalog: catalog.New(c.replicas()), Name: "c1", Decrypt: func(e *keyring.Encrypted) (*keyring.Keys, error) {
+		return e.Decrypt("c1", stolen.Secrets)
+	}}
+}
+
 // forge does what the thief of c1 can: it makes credentials in a node's name, and writes them into that node's entry.
 func (c *cluster) forge(name string) (dir string) {
-	_, stolen := c.credentialsOf("c1")
 	_, state := c.credentialsOf(name)
 	key, err := identity.NewKey()
 	require.NoError(c.t, err)
 	dir = filepath.Join(c.t.TempDir(), name)
-	registry := &enrol.Registry{Catalog: catalog.New(c.replicas()), Name: "c1", Decrypt: func(e *keyring.Encrypted) (*keyring.Keys, error) {
-		return e.Decrypt("c1", stolen.Secrets)
-	}}
+	registry := c.stolenRegistry()
 	require.NoError(c.t, registry.Catalog.Update(c.t.Context(), func(tx *catalog.Tx) error {
 		keys, err := registry.Keys(tx.Snapshot())
 		require.NoError(c.t, err)
@@ -71,5 +76,32 @@ func TestTheRunbookForATheftDoesNotEndWhileAThiefHasANodesName(t *testing.T) {
 		c.refused(3, "a retired authority is still trusted", "nodes", "verify", own())
 		c.must("keys", "revoke", old)
 		c.must("nodes", "verify", own())
+	})
+}
+
+func TestNodesVerifyFindsAKeyThatAThiefHasPutInANodesName(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 2, 5)
+		args := []string{"nodes", "fingerprint"}
+		for _, name := range []string{"l1", "c1", "c2", "v1", "v2", "v3", "v4", "v5"} {
+			args = append(args, c.Credentials(name))
+		}
+		own := c.file(c.must(args...))
+		c.must("nodes", "verify", own)
+
+		c.stop("c2") // One that runs would stop by itself.
+		registry, secret := c.stolenRegistry(), credentials.NewSecret()
+		require.NoError(t, registry.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			verifier, _ := catalog.Verifiers.Read(tx, "v5")
+			listing, _ := catalog.Listings.Read(tx, verifier.Listing)
+			listing.Key = credentials.ReportSigner(secret).Public().String()
+			verifier.Listing = catalog.PutListing(tx, listing.Listing, tx.Now())
+			catalog.Verifiers.Put(tx, "v5", verifier)
+			return registry.ChangeKeys(tx, func(keys *keyring.Keys) (err error) {
+				keys.Readers["c2"], err = keyring.ReaderKey(secret)
+				return err
+			})
+		}))
+		c.refused(3, "another machine may have the name of c2, v5:", "nodes", "verify", own, "--url", c.URLs[0])
 	})
 }

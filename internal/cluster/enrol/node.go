@@ -90,6 +90,23 @@ func (n *Node) Rotating() bool {
 	return n.StaleKey || slices.ContainsFunc(n.Certificates, isStale)
 }
 
+// KeyInForce returns PublicKey as it stands where it is used. Only a thief makes the two differ.
+func (n *Node) KeyInForce(s *catalog.Snapshot, keys *keyring.Keys) []byte {
+	if n.Role() != identity.Verifier {
+		return keys.Readers[n.Spec.Name]
+	}
+	verifier, found := catalog.Verifiers.Get(s, n.Spec.Name)
+	if !found {
+		return nil
+	}
+	listing, found := catalog.Listings.Get(s, verifier.Listing)
+	if !found {
+		return nil
+	}
+	key, _ := sig.ParsePublicKey(listing.Key) // One that is none matches no machine's.
+	return key[:]
+}
+
 // WithRole returns the nodes that have a role, in the order of their names.
 func WithRole(s *catalog.Snapshot, role identity.Role) []*Node {
 	var nodes []*Node

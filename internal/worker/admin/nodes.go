@@ -24,12 +24,17 @@ func (s *service) nodes(r *web.Request) (any, error) {
 	if r.URL.Query().Get("archived") == "true" { // A node retires its old keys at a check-in, which no caller waits for.
 		r.AnswerOnceArchived()
 	}
+	keys, err := s.Registry.Keys(snapshot)
+	if err != nil {
+		return nil, err
+	}
 	var nodes []api.Node
 	heard := s.heardByAll(r.Context(), snapshot)
 	for _, node := range enrol.Nodes.All(snapshot, "") {
 		nodes = append(nodes, api.Node{
 			NodeSpec: node.Spec, Authority: node.InUse.Authority, CertificateExpires: node.InUse.Expires, Rotating: node.Rotating(),
-			Fingerprint: node.InUse.Fingerprint, JoinKey: node.JoinKey, Version: releaseOf(heard, node.Spec.Name),
+			Fingerprint: node.InUse.Fingerprint, PublicKey: node.KeyInForce(snapshot, keys), JoinKey: node.JoinKey,
+			Version: releaseOf(heard, node.Spec.Name),
 		})
 	}
 	return nodes, nil
