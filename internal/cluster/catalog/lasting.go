@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"maps"
@@ -130,6 +131,18 @@ func (tx *Tx) recordLasting() error {
 	decisive := cmp.Or(tx.decisive, new(len(tx.parts)-1))
 	lasting.putIn(tx, &tx.parts[*decisive], l.ID, &l)
 	return tx.err
+}
+
+// EachListedBeforeFinish calls visit with each write that was listed before the present cluster version became active.
+func (c *Catalog) EachListedBeforeFinish(ctx context.Context, visit func(entry.Write)) error {
+	finished := activeVersion.RevisionOf(c.Snapshot(), "")
+	return lasting.Each(ctx, c, "", ledger.LastKey, func(_ string, l *entry.Lasting) {
+		if l.After < finished {
+			for _, w := range l.Writes {
+				visit(w)
+			}
+		}
+	})
 }
 
 // A recoverable Store is a running ledger, and not a backup that is being read.
