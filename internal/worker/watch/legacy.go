@@ -197,7 +197,6 @@ func (l *legacyMemory) proofs() (all []state.Proof) {
 
 func (f *fold) legacy() *legacyProgress {
 	l := &legacyProgress{f.Seq, f.Edit, make(map[string]*legacyMemory, f.Memories.Len()), f.Today, f.SettledMs, f.LatestMs}
-	l.Today.Rules = 0
 	for stamp, s := range f.enrolments {
 		l.Memories[stamp] = legacyOf(f.peek(s), f.excuses(s))
 	}

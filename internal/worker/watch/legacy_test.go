@@ -29,6 +29,11 @@ func (r *rig) kept() stored {
 func (r *rig) storeAsLegacy() {
 	kept := r.kept()
 	kept.Fold = packed[progress]{}
+	old, err := kept.Legacy.unpack()
+	require.NoError(r.t, err)
+	old.Today.Rules = 0 // That release does not know the member.
+	kept.Legacy, err = pack(old)
+	require.NoError(r.t, err)
 	require.NoError(r.t, r.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {
 		next, _ := seals.Read(tx, cobalt)
 		next.ID += "+"
@@ -107,6 +112,17 @@ func TestAStatementMarksTheDaysThatAnEarlierReleaseCounted(t *testing.T) {
 	assert.Contains(t, wording.Text(both), "An earlier release counted the time from 2027-01-01 00:00:00 to 2027-01-02 00:00:00.")
 	assert.Empty(t, later.CountedEarlier)
 	assert.Equal(t, []bool{false, true}, []bool{both.CitesOnlyPeriod, later.CitesOnlyPeriod})
+}
+
+func TestADayOfAFleetThatIsStoredOnlyInTheLegacyFormIsNoEarlierReleases(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	fromMs := r.NowMs()
+	r.twiceBytes = 1
+	r.enrol("a")
+	r.check("a", casper)
+	require.Nil(t, r.kept().Fold.Zstd)
+	r.skip(25 * time.Hour)
+	assert.Empty(t, r.stated("", fromMs).CountedEarlier)
 }
 
 func TestNoServerIsConfirmedWhileTheFoldWaitsForClocksThatWentBack(t *testing.T) {
