@@ -15,4 +15,8 @@ Any open connection, also to a coordinator's HTTPS port, now ends once its certi
 
 **What is left.** The peer is admitted until that first check-in. Before it, a node cannot tell a long stop from a clock that is ahead, and to refuse its peers for a wrong clock would keep a restarted ledger down.
 
+No rule can do both. A node that was off for two years with true clocks, and one that restarts at once with a clock two years ahead, have the same disk and read the same time. In the first the peer's certificate has expired, and in the second it has not.
+The ledger's date would settle it, but comes only over connections that need this answer, and the peer's word is worth nothing.
+What gets in is a certificate that the node would have admitted when it stopped. To refuse by the wall clock was the earlier rule, and was [the worse bug](wrong-clock-power-cut.md).
+
 **Tests.** `TestAnExpiredCertificateThatAnOldDateLetInIsCutOffByTheNewDate` and `TestAnOpenConnectionEndsWithItsCertificate`. `TestKnownAnExpiredCertificateWorksUntilTheFirstCheckIn` shows what is left.

@@ -11,3 +11,10 @@ On every other route an API key ends when its revocation is answered, since [cha
 **What was considered.** Nothing was built. `keys revoke` could wait five minutes before it answers, but the thief's time would be the same. A gate that fetched the keys for each token would no longer check offline.
 
 **Tests.** `TestOnceARevocationIsAnsweredNoCoordinatorTakesTheAPIKey`. `TestKnownAGateKeepsARevokedSigningKey` and `TestKnownACutOffConsoleTakesARevokedAPIKey` show what is open.
+
+## Why the console's part has no fix
+
+The console must name the silent replicas while the ledger is down. A coordinator that is cut off sees exactly what it would see if the replicas were dead, so it must answer in both cases or in neither.
+A time limit only picks how long an outage may last before operators lose that view. A revocation could wait until every coordinator has heard it, but then one dead coordinator would keep a stolen key alive on every route.
+
+Such a key gets its own description and, with the scope `monitor`, the replicas' health. It gets no verdict and changes nothing, and it ends there when the coordinator next reads the catalog.
