@@ -282,6 +282,22 @@ func testOldMachineThatLedAloneStopsWhenItMeetsTheOthers(t *testing.T) {
 	require.EqualValues(t, 2, save(t, returned, late).Seq)
 }
 
+// Its log is the shorter, so only the others can see the conflict. It must take their word on the members to hear of that.
+func TestOldMachineThatLedAloneAndSavedNothingStopsToo(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		var putBack func()
+		cluster, _, late := grown(t, func(n *ledgertest.Node) { putBack = copyMachines(n) })
+		putBack()
+		time.Sleep(5 * time.Second)
+		for _, n := range cluster.Nodes[1:] {
+			n.Start()
+		}
+		awaitProblem(cluster, cluster.Nodes[0], "move its data folder aside")
+		wipeAndStart(cluster.Nodes[0])
+		require.EqualValues(t, 2, save(t, cluster.Client(), late).Seq)
+	})
+}
+
 func TestForceGivesNoSecondVerdictAndNoNumberTwice(t *testing.T) {
 	simtest.Test(t, testForceGivesNoSecondVerdictAndNoNumberTwice)
 }

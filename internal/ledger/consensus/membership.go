@@ -67,6 +67,9 @@ func (n *Node) gaveUp(view entry.View) bool {
 	if view.History != n.last.History() || view.Version <= n.membership.Version || n.membership.Version == 0 || n.holds(view.At) {
 		return false
 	}
+	if n.alone(n.membership) { // It makes later terms with no proof, even on a disk from before the cluster grew.
+		return false
+	}
 	return n.provenPast(view.At) || view.At.Term < n.fingerprint(min(n.applied, n.durable.Index)).Term
 }
 
