@@ -176,6 +176,7 @@ func codeOf(err error) string {
 		"forged":        errors.Is(err, evidence.ErrForged),
 		"no_keys":       errors.Is(err, errNoKeys),
 		"store_down":    errors.Is(err, errStoreDown),
+		"store_behind":  err != nil && strings.Contains(err.Error(), "just saved"),
 		"closed":        errors.Is(err, evidence.ErrSessionClosed),
 		"timeout":       errors.Is(err, context.DeadlineExceeded),
 		"mismatch":      errors.Is(err, evidence.ErrMismatch),

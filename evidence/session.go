@@ -39,7 +39,7 @@ type SessionConfig struct {
 }
 
 // A PreviousStore keeps one token for one subject, such as in a column of the tenant's table of accounts.
-// An error of either method fails the check.
+// An error of either method fails the check, and so does a Load that does not show the Save before it.
 type PreviousStore interface {
 	// Load returns the token that was last saved, or "" if there is none.
 	Load(context.Context) (string, error)
@@ -316,6 +316,12 @@ func (s *Session) remember(ctx context.Context, token, previous string, passes b
 	}
 	if err := s.config.Previous.Save(ctx, token); err != nil {
 		return fmt.Errorf("save the verdict as the previous one: %w", err)
+	}
+	switch stored, err := s.config.Previous.Load(ctx); {
+	case err != nil:
+		return fmt.Errorf("load the saved verdict: %w", err)
+	case stored == previous: // The next ask would lack this verdict, and so its travel.
+		return errors.New("the store of previous verdicts does not return what it has just saved")
 	}
 	return nil
 }

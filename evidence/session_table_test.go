@@ -32,6 +32,7 @@ type sessionPlay struct {
 
 	stored   string
 	storeErr error
+	behind   bool
 }
 
 func newSessionPlay(t *testing.T) *sessionPlay {
@@ -44,7 +45,9 @@ func newSessionPlay(t *testing.T) *sessionPlay {
 func (p *sessionPlay) Load(context.Context) (string, error) { return p.stored, p.storeErr }
 
 func (p *sessionPlay) Save(_ context.Context, token string) error {
-	p.stored = token
+	if !p.behind {
+		p.stored = token
+	}
 	return p.storeErr
 }
 
@@ -143,6 +146,7 @@ func (p *sessionPlay) take(step string) {
 		}
 	case "store":
 		p.storeErr = map[string]error{"down": errStoreDown}[words[1]]
+		p.behind = words[1] == "behind"
 	default:
 		require.Fail(p.t, "unknown step", step)
 	}

@@ -39,7 +39,7 @@ export interface SessionConfig {
 
 /** Keeps one token for one subject, such as in a column of the tenant's table of accounts. A failure of either method fails the check. */
 export interface PreviousStore {
-  /** Gives the token that was last saved, if there is one. */
+  /** Gives the token that was last saved, if there is one. A check fails if its own save does not show. */
   load(): Promise<string | null | undefined> | string | null | undefined;
   /** A promise that it returns is waited for. */
   save(token: string): unknown;
@@ -228,6 +228,8 @@ export class Session {
     this.#newestSeq = claims.seq;
     if ((await this.#load()) !== previous) return false;
     await this.#previous.save(token);
+    // Otherwise the next ask would lack this verdict, and so its travel.
+    if ((await this.#load()) === previous) throw new Error("the store of previous verdicts does not return what it has just saved");
     return true;
   }
 

@@ -29,6 +29,7 @@ function tokenOf(kid: string, changes = {}): string {
 
 function codeOf(error: unknown): string {
   if (error instanceof GateError || error instanceof ProblemError) return error.code;
+  if (String(error).includes("just saved")) return "store_behind";
   return /timeout|closed|store_down/.exec(String(error).toLowerCase())?.[0] ?? String(error);
 }
 
@@ -52,8 +53,11 @@ async function playSession(t: TestContext, steps: string[]): Promise<void> {
   };
 
   const store = { state: "up", token: undefined as string | undefined };
-  const reach = () => (store.state === "up" ? Promise.resolve(store) : Promise.reject(new Error("store_down")));
-  const previous = { load: async () => (await reach()).token, save: async (token: string) => ((await reach()).token = token) };
+  const reach = () => (store.state !== "down" ? Promise.resolve(store) : Promise.reject(new Error("store_down")));
+  const save = async (token: string) => {
+    if ((await reach()).state === "up") store.token = token;
+  };
+  const previous = { load: async () => (await reach()).token, save };
   const asks: Ask[] = [];
   const verdicts: string[] = [];
   const newVerdict = (outcome: string) => {

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * of either method fails the check.
  */
 public interface PreviousStore {
-  /** Returns the token that was last saved, or null if there is none. */
+  /** Returns the token that was last saved, or null if there is none. A check fails if its own save does not show. */
   String load() throws IOException, InterruptedException;
 
   void save(String token) throws IOException, InterruptedException;

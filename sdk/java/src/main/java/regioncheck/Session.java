@@ -309,6 +309,9 @@ public final class Session implements AutoCloseable {
       return false;
     }
     store.save(token);
+    if (Objects.equals(loadPrevious(), previous)) { // The next ask would lack this verdict, and so its travel.
+      throw new IOException("the store of previous verdicts does not return what it has just saved");
+    }
     return true;
   }
 

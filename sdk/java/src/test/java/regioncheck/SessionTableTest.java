@@ -89,6 +89,7 @@ class SessionTableTest {
     private Future<?> refresh = CompletableFuture.completedFuture(null);
     private volatile String stored;
     private volatile boolean storeDown;
+    private volatile boolean storeBehind;
 
     @Override
     public String load() throws IOException {
@@ -101,7 +102,9 @@ class SessionTableTest {
     @Override
     public void save(String token) throws IOException {
       load();
-      stored = token;
+      if (!storeBehind) {
+        stored = token;
+      }
     }
 
     private Session open() {
@@ -158,6 +161,7 @@ class SessionTableTest {
         }
         case "store" -> {
           storeDown = "down".equals(words[1]);
+          storeBehind = "behind".equals(words[1]);
         }
         default -> throw new AssertionError(words[0]);
       }
@@ -199,7 +203,7 @@ class SessionTableTest {
       } catch (IllegalStateException e) {
         return "closed";
       } catch (IOException e) {
-        return e.getMessage();
+        return e.getMessage().contains("just saved") ? "store_behind" : e.getMessage();
       }
     }
   }
