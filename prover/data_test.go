@@ -61,6 +61,16 @@ func TestAProofOfDataServesOneVerifierAtATime(t *testing.T) {
 	assert.Len(t, p.sent[2], 1, "a verifier that is silent holds up no other")
 }
 
+func TestAnAnswerThatMayBeCountedGoesTwice(t *testing.T) {
+	p := prove(t, stored)
+	assert.Len(t, p.give(wire.Packet{Kind: wire.KindProbe, Number: 1, Blocks: 18}), 1)
+	second := wire.Packet{Kind: wire.KindProbe, Number: 2, Blocks: 3}
+	answers := p.give(second)
+	require.Len(t, answers, 2)
+	assert.Equal(t, answers[0], answers[1])
+	assert.Empty(t, p.give(second), "copies must not breed")
+}
+
 func TestEachAnswerEarnsOneDemand(t *testing.T) {
 	p := prove(t, stored)
 	assert.Empty(t, p.give(demand(1)))

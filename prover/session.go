@@ -178,7 +178,10 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 		e.answered, e.nonce, e.tries = p.Number, p.Nonce, 0
 		s.noteProbe(e, &p)
 		e.answer = s.signer.Sign(s.signed(e, &p))
-		s.transmit(now, verifier)
+		answer := s.transmit(now, verifier)
+		if s.data != nil && p.Number > 1 { // If it were lost, its repeat would count as a slow answer.
+			s.send(verifier, answer)
+		}
 	case p.Kind == wire.KindDemand && s.data != nil:
 		s.answerDemand(now, verifier, p.Data)
 	case p.Kind == wire.KindReport:
@@ -212,7 +215,8 @@ func (s *Session) end(e *exchange) {
 	s.open--
 }
 
-func (s *Session) transmit(now time.Duration, verifier int) {
+// transmit sends the exchange's current packet, and returns it.
+func (s *Session) transmit(now time.Duration, verifier int) []byte {
 	e := &s.exchanges[verifier]
 	if e.tries == 0 {
 		e.first = now
@@ -226,7 +230,9 @@ func (s *Session) transmit(now time.Duration, verifier int) {
 	} else if s.data != nil {
 		p.Data = s.data.encoded
 	}
-	s.send(verifier, p.Append(s.scratch[:0]))
+	packet := p.Append(s.scratch[:0])
+	s.send(verifier, packet)
+	return packet
 }
 
 func (s *Session) likelyRTT(e *exchange) time.Duration {

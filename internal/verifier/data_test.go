@@ -34,6 +34,9 @@ func (r *rig) holder(sampling dataproof.Sampling) *holder {
 		read: func(_ wire.Packet, numbers []uint64, into []dataproof.Block) { _ = testData.Read(numbers, into) },
 	}
 	h.pass.Data = true
+	h.misses = func(p wire.Packet) bool { // A prover ignores a second copy.
+		return h.pass.Count && p.Kind == wire.KindProbe && int(p.Number) <= len(h.got)
+	}
 	h.onProbe = func(p wire.Packet) {
 		digest, _ := new(dataproof.Sample).Digest(testData.Commitment, p.Nonce, int(p.Blocks), func(numbers []uint64, into []dataproof.Block) error {
 			h.read(p, numbers, into)
@@ -218,6 +221,37 @@ func TestSlowAnswersAreCountedInTheSignedReport(t *testing.T) {
 			assert.Equal(t, []any{15 * ms, slow}, []any{report.Limit, report.Slow})
 		})
 	}
+}
+
+func TestALostProbeIsNoSlowAnswer(t *testing.T) {
+	eachSampling(t, func(h *holder, _ dataproof.Sampling) {
+		h.counting()
+		copies := map[uint8]int{}
+		h.misses = func(p wire.Packet) bool {
+			if p.Kind != wire.KindProbe {
+				return false
+			}
+			copies[p.Number]++
+			return p.Number > 1 && copies[p.Number] == 1
+		}
+		h.open(h.demand())
+		assert.Zero(t, h.dataReport().Slow)
+		assert.Equal(t, 1, copies[1], "its address may be forged until it has answered")
+	})
+}
+
+func TestTheCopyOfAProbeWaitsUntilTheProbeHasLeft(t *testing.T) {
+	var out outbox
+	probe := wire.Packet{Kind: wire.KindProbe, Number: 2, Blocks: 3}
+	out.send(peer{}, wire.Packet{Kind: wire.KindProbe, Number: 1}, true)
+	out.send(peer{}, probe, true)
+	out.repeatLast()
+	assert.Len(t, out.packets, 2)
+	out.sent()
+	out.send(peer{}, wire.Packet{Kind: wire.KindProbe, Number: 3}, true)
+	assert.Equal(t, stamp.Datagram{Data: probe.Append(nil)}, out.packets[0])
+	out.sent()
+	assert.Empty(t, out.packets)
 }
 
 // Round trips just under the limit are marginal, for which a proof of the key alone would get further probes.

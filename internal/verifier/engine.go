@@ -42,9 +42,9 @@ const (
 )
 
 // engine is the verifier's side of every exchange. It has no socket and no
-// timer: packets and ticks go in, and an outbox of work comes out. Each packet
-// gets one reply at most, and none is longer than a hello, so a forged source
-// address is never sent more than was sent in its name.
+// timer: packets and ticks go in, and an outbox of work comes out. Until an address
+// has answered a probe, each packet gets one reply at most, and none is longer than
+// a hello. So a forged source address is never sent more than was sent in its name.
 type engine struct {
 	clock stamp.Clock
 	// checkTick is Verifier.checkTick.
@@ -270,6 +270,10 @@ func (e *engine) probe(x *exchange, out *outbox) {
 		x.progress = x.status(e.agreement)
 	}
 	out.send(x.peer, x.outstanding(), true)
+	// A probe that has to be asked for again is a slow answer, so one that is counted goes twice.
+	if x.data != nil && x.data.limit > 0 && x.answered > 0 {
+		out.repeatLast()
+	}
 }
 
 // departed takes the times at which probes left.

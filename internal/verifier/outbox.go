@@ -9,6 +9,7 @@ import (
 // without the engine's lock.
 type outbox struct {
 	packets []stamp.Datagram
+	twice   []int       // the packets that go again once they have left
 	ended   []*exchange // to be settled
 	buffer  []byte      // holds the packets' data
 }
@@ -24,5 +25,17 @@ func (o *outbox) add(to peer, grown []byte, timed bool) {
 	o.packets = append(o.packets, stamp.Datagram{Path: to, Data: o.buffer[start:], Timed: timed})
 }
 
-// sent empties the packets and keeps their memory.
-func (o *outbox) sent() { o.packets, o.buffer = o.packets[:0], o.buffer[:0] }
+// repeatLast has a copy follow the last packet. It is not in the same write, where it could overtake the one that is timed.
+func (o *outbox) repeatLast() { o.twice = append(o.twice, len(o.packets)-1) }
+
+// sent leaves only the copies that are now due, and keeps the memory.
+func (o *outbox) sent() {
+	for i, first := range o.twice {
+		o.packets[i] = stamp.Datagram{Path: o.packets[first].Path, Data: o.packets[first].Data}
+	}
+	o.packets = o.packets[:len(o.twice)]
+	o.twice = o.twice[:0]
+	if len(o.packets) == 0 {
+		o.buffer = o.buffer[:0]
+	}
+}

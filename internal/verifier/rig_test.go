@@ -86,6 +86,8 @@ type client struct {
 	onProbe func(probe wire.Packet)
 	// coldStart delays the first answer, so that all three probes are needed.
 	coldStart time.Duration
+	// misses, if set, says which packets it does not act on or record.
+	misses func(wire.Packet) bool
 
 	got                 []wire.Packet
 	bytesSent, bytesGot int
@@ -131,6 +133,9 @@ func (c *client) sendBytes(b []byte, delay time.Duration) {
 func (c *client) receive(b []byte) {
 	p, err := wire.ParsePacket(b)
 	require.NoError(c.rig.tb, err)
+	if c.misses != nil && c.misses(p) {
+		return
+	}
 	c.got, c.bytesGot = append(c.got, p), c.bytesGot+len(b)
 	if p.Kind == wire.KindProbe {
 		c.onProbe(p)
