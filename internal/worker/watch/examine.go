@@ -80,6 +80,11 @@ func verdictOf(snapshot *catalog.Snapshot, excuser *state.Excuser, asked *server
 			return nil, err
 		}
 	}
+	if v.Outcome == api.Rejected && keptDiscs.On(snapshot.Version()) {
+		if v.Discs, err = discsOf(snapshot, rec); err != nil {
+			return nil, err
+		}
+	}
 	v.Findings, err = examine(snapshot, geo.Point(asked.Position), rec, hindered, atMs)
 	if terms.Format() != challenge.FirstFormat {
 		v.Within = rec.Judgement.Within

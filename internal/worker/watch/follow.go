@@ -13,6 +13,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/geo/region"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/worker/watch/excuse"
@@ -175,7 +176,7 @@ func (s *Service) take(ctx context.Context, f *fold, saved ledger.Saved, rec *re
 			return err
 		}
 		f.addRedacted(atMs, all.covering(saved.Seq))
-	} else if err := f.add(saved, rec, atMs); err != nil {
+	} else if err := f.add(saved, rec, atMs, func() (*region.Region, error) { return s.borderOf(ctx, f.tenant, rec) }); err != nil {
 		return err
 	}
 	f.Seq = saved.Seq

@@ -10,6 +10,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/geo/region"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/worker/watch/compact"
@@ -84,8 +85,8 @@ func (f *fold) advance(toMs int64) {
 	f.LatestMs = max(f.LatestMs, f.SettledMs, toMs)
 }
 
-// add takes in the next verdict, which must be of Today.
-func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
+// add takes in the next verdict, which must be of Today. It calls border only if it needs the geometry of the verdict's.
+func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64, border func() (*region.Region, error)) error {
 	f.advance(atMs)
 	stamp := strings.TrimSuffix(strings.TrimPrefix(rec.Challenge.Context, api.ServerContext), followUpSuffix)
 	asked := cmp.Or(f.enrolments[stamp], f.ended[stamp])
@@ -107,6 +108,13 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 	if f.enrolments[now.Stamp] == nil {
 		f.removed(now).Take(v, f.excuses(now))
 		return nil
+	}
+	if f.memory(now).Proofs.RejudgedUnder(v.Asked.Border) {
+		drawn, err := border()
+		if err != nil {
+			return err
+		}
+		v.Rejects = func(discs []api.Circle) bool { return drawn != nil && rejects(drawn, discs) }
 	}
 	f.take(now, v)
 	return nil

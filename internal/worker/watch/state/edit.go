@@ -16,6 +16,10 @@ func (s *Server) Remove(atMs int64, x *Excuses) SlotCounts {
 		s.Score.Witnesses = Witnesses{}
 	}
 	s.Site = Site{Refuted: s.Site.Refuted}
+	s.Proofs = s.Proofs.each(func(p *Proof) bool {
+		p.Discs = nil
+		return true
+	})
 	s.RemovedMs = atMs
 	return counts
 }

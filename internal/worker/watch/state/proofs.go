@@ -13,7 +13,8 @@ type Kind string
 // The kinds of proof.
 const (
 	// Outside is a REJECTED. It is Overruled while the server has since been confirmed under other borders only, or is promised
-	// to another region, and after ten intervals if its border has been replaced. That flags nothing, until its border returns.
+	// to another region, and after ten intervals if its border has been replaced by one that its discs do not prove it outside.
+	// That flags nothing, until its border returns.
 	Outside   Kind = "outside"
 	Overruled Kind = "overruled"
 	// Dropped stands for the rejections that there was no room for.
@@ -43,6 +44,8 @@ type Proof struct {
 	// Only a rejection has these.
 	Border Hash     `json:"border,omitzero"`
 	Cited  Citation `json:"cited,omitzero"`
+	// Discs are those of its reports, by which it is judged against later borders. A removal drops them.
+	Discs []api.Circle `json:"discs,omitempty"`
 }
 
 func (p Proof) isRejection() bool { return p.Kind == Outside || p.Kind == Overruled }
@@ -69,6 +72,11 @@ func (all Proofs) Find(kind Kind) (Proof, bool) {
 func (all Proofs) has(kind Kind) bool {
 	_, found := all.Find(kind)
 	return found
+}
+
+// RejudgedUnder reports whether any has discs from under another border.
+func (all Proofs) RejudgedUnder(border Hash) bool {
+	return slices.ContainsFunc(all, func(p Proof) bool { return len(p.Discs) > 0 && p.Border != border })
 }
 
 // each returns the proofs as change leaves them, without those for which it returns false.
@@ -120,13 +128,13 @@ func (all Proofs) overruled() Proofs {
 }
 
 // ageProofs takes in a check. It stands for the time since the last, but for no more than an agent may take.
-func (s *Server) ageProofs(down downtime) {
+func (s *Server) ageProofs(v *Verdict, down downtime) {
 	s.Proofs = s.Proofs.each(func(p *Proof) bool {
 		workedMs := down.working(max(p.AtMs, s.Pace.HeardMs), s.AtMs)
 		p.AgeMs += min(max(workedMs, 0), Patience*s.Pace.IntervalMs)
 		// A border that has been replaced may have been wrong, and not every honest server can be confirmed.
 		replaced := p.Border != Hash{} && p.Border != s.Border.Hash
-		if p.Kind == Outside && replaced && p.AgeMs > p.LastsMs {
+		if p.Kind == Outside && replaced && p.AgeMs > p.LastsMs && !v.leavesOutside(p) {
 			p.Kind = Overruled
 		}
 		return s.Stands(p)
@@ -153,10 +161,13 @@ func (s *Server) prove(kind Kind) {
 }
 
 // reject takes in a REJECTED as Outside or Overruled.
-func (s *Server) reject(kind Kind, border Hash, cited Citation) {
+func (s *Server) reject(kind Kind, v *Verdict, cited Citation) {
 	rejection := s.proof(kind)
-	rejection.Border = border
+	rejection.Border = v.Asked.Border
 	rejection.Cited = cited
+	if s.RemovedMs == 0 {
+		rejection.Discs = v.Discs
+	}
 	s.Proofs = s.Proofs.with(rejection)
 	s.Site.Refuted = true
 }

@@ -4,6 +4,7 @@ package state
 
 import (
 	"net/netip"
+	"slices"
 
 	"regioncheck/api"
 	"regioncheck/internal/worker/watch/compact"
@@ -40,6 +41,19 @@ func (s *Server) Code(c *compact.Coder) {
 	s.Trips.code(c)
 	s.Last.code(c)
 	s.Site.code(c)
+	if c.HasRest(slices.ContainsFunc(s.Proofs, func(p Proof) bool { return len(p.Discs) > 0 })) {
+		for i := range s.Proofs {
+			codeDiscs(c, &s.Proofs[i].Discs)
+		}
+	}
+}
+
+func codeDiscs(c *compact.Coder, discs *[]api.Circle) {
+	for i := range compact.List(c, discs) {
+		disc := &(*discs)[i]
+		codePoint(c, &disc.Centre)
+		c.Float(&disc.RadiusKm)
+	}
 }
 
 func (p *Pace) code(c *compact.Coder) {

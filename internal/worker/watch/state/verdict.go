@@ -19,7 +19,14 @@ type Verdict struct {
 	Findings
 	// Slot is set if its challenge was a slot's.
 	Slot *Answers
+	// Discs are those of a REJECTED, if they may be stored.
+	Discs []api.Circle
+	// Rejects reports whether discs get a REJECTED under its border. It is needed only if the server's proofs are RejudgedUnder that.
+	Rejects func(discs []api.Circle) bool
 }
+
+// leavesOutside reports whether an earlier rejection also holds under the verdict's border.
+func (v *Verdict) leavesOutside(p *Proof) bool { return v.Rejects != nil && v.Rejects(p.Discs) }
 
 // Asked are the terms of a verdict's challenge.
 type Asked struct {
@@ -81,7 +88,7 @@ func (s *Server) Take(v *Verdict, x *Excuses) (counts Counts) {
 	case v.VerifiersDown: // It shows only that the agent is running.
 		s.Last.Spoiled = true
 	default:
-		s.ageProofs(x.down)
+		s.ageProofs(v, x.down)
 		s.takeEvidence(v)
 		s.takeCheck(v, x)
 	}
@@ -102,7 +109,7 @@ func (s *Server) takeEvidence(v *Verdict) {
 		s.prove(TwoPlaces)
 	}
 	if v.Outcome == api.Rejected {
-		s.reject(Outside, v.Asked.Border, v.Cited)
+		s.reject(Outside, v, v.Cited)
 	} else if v.Elsewhere {
 		s.prove(Elsewhere)
 	}
@@ -180,13 +187,13 @@ func (s *Server) takeLate(v *Verdict) {
 	case v.VerifiersDown:
 		return
 	case rejected && v.Asked.Enrolment == s.Terms.Enrolment:
-		s.reject(Outside, v.Asked.Border, v.Cited)
+		s.reject(Outside, v, v.Cited)
 	case rejected && v.Asked.Region == s.Terms.Region: // A statement can cite it only for the enrolment that it was made under.
-		s.reject(Outside, v.Asked.Border, Citation{})
+		s.reject(Outside, v, Citation{})
 	case rejected:
 		s.prove(BeforeEdit)
 		if !s.Proofs.has(Outside) { // Otherwise it is outside the region that it has now.
-			s.reject(Overruled, v.Asked.Border, Citation{})
+			s.reject(Overruled, v, Citation{})
 		}
 	case v.Elsewhere && v.Asked.Position != s.Terms.Position:
 		s.prove(BeforeEdit)

@@ -1,0 +1,46 @@
+package watch
+
+// A REJECTED is judged again under each later border, so that a new one ends it only if it may have been wrong.
+
+import (
+	"context"
+	"errors"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/protocol/record"
+)
+
+var keptDiscs = version.Since(version.V3, "a server stays outside under a new border that leaves it outside too")
+
+func discsOf(snapshot *catalog.Snapshot, rec *record.Record) (discs []api.Circle, _ error) {
+	reports, _, err := reportsOf(snapshot, rec)
+	for _, r := range reports {
+		discs = append(discs, api.Circle{Centre: api.Point(r.Position), RadiusKm: r.RadiusKm})
+	}
+	return discs, err
+}
+
+// borderOf returns the region that a verdict was judged by, or nil if a recovery has lost it.
+func (s *Service) borderOf(ctx context.Context, tenant string, rec *record.Record) (*region.Region, error) {
+	shape, err := s.Catalog.Shape(ctx, tenant, catalog.ShapeID(rec.Challenge.RegionHash))
+	if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeNotFound {
+		return nil, nil //nolint:nilnil // Waiting would not bring it back.
+	} else if err != nil {
+		return nil, err
+	}
+	return shape.Region, nil
+}
+
+// rejects reports whether reports with those discs prove a key outside a region.
+func rejects(r *region.Region, discs []api.Circle) bool {
+	in := judge.Input{Region: r, Speed: judge.DefaultSpeed}
+	for _, disc := range discs {
+		in.Valid = append(in.Valid, judge.Measurement{Position: geo.Point(disc.Centre), ErrorKm: disc.RadiusKm})
+	}
+	return judge.Judge(in).Outcome == api.Rejected
+}

@@ -1,0 +1,76 @@
+package watch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/worker/watch/state"
+)
+
+// rejectedInCasper has the server "a" proven 200 km north of Colorado.
+func rejectedInCasper(r *rig) *rig {
+	r.enrol("a")
+	require.Equal(r.t, api.Rejected, r.check("a", casper))
+	return r
+}
+
+// delayUnder moves Colorado's northern border, and has "a" delay its checks for as long as a proof lasts. It returns its state.
+func (r *rig) delayUnder(north float64) string {
+	shape, err := region.Parse(fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[-109,37],[-102,37],[-102,%g],[-109,%[1]g],[-109,37]]]}`, north), region.Options{})
+	require.NoError(r.t, err)
+	require.NoError(r.t, r.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {
+		return catalog.PutRegion(tx, catalog.RegionID(cobalt, denver.Region), shape, instant(r.NowMs()))
+	}))
+	require.NoError(r.t, r.storeNow(r.t.Context(), cobalt))
+	for range state.ProofLasts/state.Patience + 1 {
+		r.serve(state.Patience * interval)
+		require.Equal(r.t, api.Inconclusive, r.check("a", attempt{at: casper.at, access: 3 * time.Millisecond, terms: r.asked("a")}))
+	}
+	return r.state("a")
+}
+
+func TestANewBorderEndsOutsideOnlyIfItMayHoldTheServer(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	assert.Equal(t, "outside", r.delayUnder(41.2))
+	edits["a metre away"](r)
+	assert.Equal(t, "outside", r.delayUnder(41.3))
+	assert.NotEqual(t, "outside", r.delayUnder(44))
+}
+
+func TestARemovedServerKeepsNoDiscs(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	r.enrol("b")
+	late := casper
+	late.terms = r.asked("a")
+	r.remove("a")
+	for range 2 {
+		require.NoError(t, r.storeNow(t.Context(), cobalt))
+		assert.Equal(t, []int{0}, r.storedDiscs())
+		require.Equal(t, api.Rejected, r.check("a", late))
+	}
+}
+
+func TestNoDiscsAreStoredWhileTheLastReleaseMayReadThem(t *testing.T) {
+	r := rejectedInCasper(newRigOn(t, catalogtest.NewAt(version.V2)))
+	require.NoError(t, r.storeNow(t.Context(), cobalt))
+	assert.Equal(t, []int{0}, r.storedDiscs())
+}
+
+// storedDiscs counts those of each stored rejection.
+func (r *rig) storedDiscs() (counts []int) {
+	for _, m := range r.storedMemories() {
+		if p, found := m.Proofs.Find(state.Outside); found {
+			counts = append(counts, len(p.Discs))
+		}
+	}
+	return counts
+}
