@@ -29,4 +29,4 @@ It does not cover a tenant whose other agents arrive by another address: the coo
 | Excuse the time in which all of a tenant's agents are silent | A host could stop them all |
 
 **Tests.** `TestAFailureOfTheEntranceThatAgentsUseIsAnOutage`, `TestAHostEarnsNoExcuseByNamingAnEntrance`, `TestARetiredEntranceIsNoOutageOnceAgentsComeByAnother` and `TestAProbeFailsWithItsLoadBalancer`.
-`TestKnownABalancerThatFailsOnlyForAgentsIsNoOutage` is expected to fail.
+The three tests whose names begin with `TestKnownABalancerThatFails` are expected to fail.

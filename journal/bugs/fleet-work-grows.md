@@ -8,6 +8,8 @@
 
 **Fix.** The loop waits half a second for a tenant, and then goes on beside it. The search ends when it has all, and its repeat passes over what it has ruled out. A statement reads the edits in its gaps only up to its last version.
 
-**Left.** A statement still reads every erasure, as `TestKnownAStatementReadsEveryErasure` shows. Changes and past days are kept for ever by design, since auditors and statements need them.
+**Left.** A statement still reads every erasure, as `TestKnownAStatementReadsEveryErasure` shows. Erasures are kept by id, so to find a subject's takes a new index, which every restore and late list would have to keep right. That was not built, since the statement is only slower.
+A new name costs a read of every removed server that has evidence against it, because a memory holds no name (`TestKnownANewNameCostsAReadOfEveryRemovedServerWithEvidence`).
+Changes, past days and former enrolments are kept for ever by design, since auditors and statements need them (`TestKnownPastDaysAndEnrolmentsOutliveTheirVerdicts`).
 
 **Tests.** `TestASlowTenantHoldsUpNoOthersFeed` and `TestASearchForFormerVersionsKeepsItsProgress`.

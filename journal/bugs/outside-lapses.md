@@ -15,4 +15,11 @@ One that was answered by a confirmation under another border lapses as before.
 
 **A fault of the first fix,** found by its tester (a model) on a cluster. A wrong border that was in force for half a second left an honest server that cannot be confirmed `outside` for good.
 A rejection under a border that has been replaced now stops counting after ten intervals, and counts again if that border returns (`TestARejectionUnderABorderThatWasPutRightLapsesUntilThatReturns`).
-So a tenant that redraws its own region can still end `outside` that way. Its statements keep the incident, and list both borders.
+
+**A fault of the second fix,** found by its author (a model), by reading. Any new border ended `outside`, even one that left the server as far outside.
+From cluster version 3 a rejection keeps its reports' discs, and the judge decides them again under the border of each later check. It lapses only if they get no REJECTED there.
+The verdict's signed circle would be smaller to store, but it can reach into the very region that rejected it. `TestANewBorderEndsOutsideOnlyIfItMayHoldTheServer` shows the fix. It costs about 150 bytes for each rejection, and one more judgement at each such check.
+
+**Left.** Any new border still ends a rejection that has no discs: one from before `upgrade finish`, or one whose server has been removed since. A removed server's memory must not tell where it was, because its name may be erased. Its tenant could also end the evidence by that erasure.
+A rejection that has lapsed under a border which may hold the server comes back only with its own border. Statements keep the incident, and list every border.
+`TestKnownAfterARemovalAnyNewBorderEndsOutside` and `TestKnownARejectionThatLapsedUnderAWideBorderIsNotJudgedAgain` are expected to fail.

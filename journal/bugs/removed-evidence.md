@@ -12,3 +12,6 @@
 Now none goes. Instead a tenant that has over a million removed servers with evidence can add no server until it has erased some, as `TestNoServerIsAddedWhileTooManyRemovedOnesHaveEvidence` shows.
 
 **Test.** `TestARemovedServersEvidenceStaysWithItsName`, `TestRemovingOtherServersPushesOutNoEvidence`, and the model's absences of 25 hours.
+
+**A fault of that fix,** found by its author (a model), by reading. With 100,000 memories that had evidence, each edit searched them all for one to drop. It then dropped the one that had just been removed, so a REJECTED that was saved a moment later had no name to stay with.
+Room is now made when the servers are compared, which reads those memories anyway, and never from a server whose verdicts may still come. So memories without evidence can exceed the limit for ten minutes. `TestARejectionJustAfterARemovalIsKeptHoweverManyOthersAre` shows it.

@@ -277,9 +277,9 @@ func TestRemovingOtherServersPushesOutNoEvidence(t *testing.T) {
 	p := progress{Memories: tableOf(map[string]*state.Server{
 		"enrolled": {}, "first": {RemovedMs: 1, Proofs: outside}, "second": {RemovedMs: 2, Proofs: outside}, "clean": {RemovedMs: 3},
 	})}
-	p.makeRoom(3)
+	p.makeRoom(3, nil)
 	assert.Equal(t, []string{"enrolled", "first", "second"}, slices.Sorted(maps.Keys(maps.Collect(p.Memories.All()))))
-	p.makeRoom(2)
+	p.makeRoom(2, nil)
 	assert.Equal(t, []string{"enrolled", "first", "second"}, slices.Sorted(maps.Keys(maps.Collect(p.Memories.All()))))
 }
 

@@ -35,7 +35,6 @@ func (f *fold) applyEdit() {
 		f.flush(next)
 	}
 	f.keepSharing(sharing, networks)
-	f.makeRoom(max(mostMemories, 2*len(f.enrolments)))
 	if slices.ContainsFunc(e.ended, setsPace) || slices.ContainsFunc(e.begun, setsPace) {
 		f.pace()
 	}

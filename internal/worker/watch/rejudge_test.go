@@ -25,6 +25,7 @@ func rejectedInCasper(r *rig) *rig {
 
 // delayUnder moves Colorado's northern border, and has "a" delay its checks for as long as a proof lasts. It returns its state.
 func (r *rig) delayUnder(north float64) string {
+	r.serve(5 * time.Second)
 	shape, err := region.Parse(fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[-109,37],[-102,37],[-102,%g],[-109,%[1]g],[-109,37]]]}`, north), region.Options{})
 	require.NoError(r.t, err)
 	require.NoError(r.t, r.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {

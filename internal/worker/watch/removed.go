@@ -29,8 +29,9 @@ func awaitsReturn(m *state.Server, nowMs int64) bool {
 	return m.RemovedMs != 0 && (nowMs-m.RemovedMs <= removedKeptMs || m.Accused())
 }
 
-// makeRoom drops memories without evidence, the first removed first, until there are no more than so many.
-func (p *progress) makeRoom(most int) {
+// makeRoom drops memories without evidence, the first removed first, until there are no more than so many. It keeps
+// those of the enrolments that have ended lately, since a verdict may yet bring evidence.
+func (p *progress) makeRoom(most int, ended map[string]*server) {
 	if p.Memories.Len() <= most {
 		return
 	}
@@ -41,7 +42,7 @@ func (p *progress) makeRoom(most int) {
 	var clean []removal
 	var m state.Server
 	for stamp, glance := range p.glances() {
-		if glance.RemovedMs == 0 {
+		if glance.RemovedMs == 0 || ended[stamp] != nil {
 			continue
 		}
 		if compact.MustDecode(p.Memories.Record(stamp), &m); !m.Accused() {

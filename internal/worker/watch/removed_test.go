@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +9,31 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/apitest"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/state"
 )
+
+func TestARejectionJustAfterARemovalIsKeptHoweverManyOthersAre(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a", "b")
+	require.NoError(t, r.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
+		accused := &state.Server{RemovedMs: 1, Proofs: state.Proofs{{Kind: state.Outside}}}
+		for i := range mostMemories {
+			f.Memories.Set(strconv.Itoa(i), accused)
+		}
+		return nil
+	}))
+	late := casper
+	late.terms = r.asked("a")
+	r.remove("a")
+	r.serve(interval) // The servers are compared meanwhile.
+	require.Equal(t, api.Rejected, r.check("a", late))
+	r.enrol("a")
+	status, err := r.status(t.Context(), cobalt)
+	require.NoError(t, err)
+	require.Greater(t, r.follower(cobalt).Memories.Len(), mostMemories)
+	require.Equal(t, api.StateOutside, status.Servers[0].State)
+}
 
 func TestNoServerIsAddedWhileTooManyRemovedOnesHaveEvidence(t *testing.T) {
 	r := newRig(t)

@@ -44,3 +44,16 @@ func TestKnownNoStoppedServerIsFlaggedUntilTheUpgradeIsFinished(t *testing.T) {
 	standing := r.state("a")
 	knowntest.Fails(t, "clock-step-before-finish-blinds-fleet", func(t require.TestingT) { require.Equal(t, "silent stopped", standing) })
 }
+
+func TestKnownStatusMissesALeapThatNoStoredProgressHas(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	r.enrol("a")
+	r.rounds(1, map[string]attempt{"a": honest}, 0)
+	r.setClocksBeforeVersion2(10 * time.Hour)
+	r.check("a", honest)
+	r.setClocksBeforeVersion2(-10 * time.Hour)
+	r.serve(5 * interval)
+	require.NotEqual(t, "silent stopped", r.state("a"))
+	ahead := TenantsAhead(r.Catalog.Snapshot(), r.Catalog.SteadyMs())
+	knowntest.Fails(t, "clock-step-before-finish-blinds-fleet", func(t require.TestingT) { require.NotZero(t, ahead) })
+}

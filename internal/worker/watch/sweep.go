@@ -89,6 +89,7 @@ func (f *fold) compare(nowMs int64) {
 			f.Memories.Delete(stamp)
 		}
 	}
+	f.makeRoom(max(mostMemories, 2*len(all)), f.ended)
 }
 
 func (f *fold) samples(all []*server, nowMs int64) []state.Sample {

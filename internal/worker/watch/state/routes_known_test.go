@@ -33,3 +33,14 @@ func TestKnownACutOfUDPThatNoPingMeetsMakesASlotSlow(t *testing.T) {
 	w.play(1, api.Confirmed, 3, 3, 3) // Each verifier lost three probes, and no excuse is on record.
 	knowntest.Fails(t, "honest-slots-signed-as-lost", func(t require.TestingT) { require.Zero(t, w.counts.Slow) })
 }
+
+// Each slot has two answers that a burst of loss or a queue has made late. A host that has moved 2% of its data gets the same.
+func TestKnownABadRouteGetsAnHonestServerFlagged(t *testing.T) {
+	confirmed := newWatched()
+	unprovable := &watched{Server: New(confirmed.Terms, 1), now: 1000}
+	confirmed.play(FlagPoints/SlowPoints, api.Confirmed, 2, 2, 2)
+	unprovable.playWithoutWitnesses(FlagPoints/SlowPoints, 2, 0, "y")
+	for _, w := range []*watched{confirmed, unprovable} {
+		knowntest.Fails(t, "lossy-link-flagged", func(t require.TestingT) { require.NotEqual(t, api.CauseSlowAnswers, w.standing().Cause) })
+	}
+}

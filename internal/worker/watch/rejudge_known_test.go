@@ -1,0 +1,26 @@
+//go:build known
+
+package watch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/knowntest"
+)
+
+func TestKnownAfterARemovalAnyNewBorderEndsOutside(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	edits["removed and enrolled again"](r)
+	require.Equal(t, "outside", r.state("a"))
+	standing := r.delayUnder(41.2)
+	knowntest.Fails(t, "outside-lapses", func(t require.TestingT) { require.Equal(t, "outside", standing) })
+}
+
+func TestKnownARejectionThatLapsedUnderAWideBorderIsNotJudgedAgain(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	require.NotEqual(t, "outside", r.delayUnder(44))
+	standing := r.delayUnder(41.2)
+	knowntest.Fails(t, "outside-lapses", func(t require.TestingT) { require.Equal(t, "outside", standing) })
+}
