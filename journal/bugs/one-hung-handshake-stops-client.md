@@ -23,6 +23,6 @@ The first version cancelled the spares once the call had a connection. On a clus
 
 **Left.** Each hung handshake still costs 2 s or more, which can cost a slot at intervals of about 10 s. `TestKnownHungHandshakesOutlastAShortSlot` is expected to fail.
 A client cannot tell a frozen coordinator from a lost packet without waiting, and earlier spares would swamp a slow link again, as below. An agent that kept its connection would make fewer handshakes, but would wait on that connection when its coordinator froze.
-The service cannot excuse the slot, since it never saw the ask. Several URLs avoid the fault, and so does a balancer that checks `/readyz`.
+The service cannot excuse the slot, since it never saw the ask. The tester found no such loss behind the packaged nginx.
 
 **A fault of that fix,** found by its tester (a model). Spares swamped a link that was only slow: of 60 clients behind 128 kbit/s, up to 29 failed where none had. There are now no spares once the handshake has been answered, and they come later if TCP was slow (`TestAHandshakeThatHasBeenAnsweredGetsNoSpares`).
