@@ -85,14 +85,6 @@ func (c *Coder) Has(present bool) bool {
 	return present
 }
 
-// HasRest is Has for fields at the end of a record, which take no room if they are absent.
-func (c *Coder) HasRest(present bool) bool {
-	if c.reading {
-		return c.in.Len() > 0
-	}
-	return present
-}
-
 // Bool codes a flag.
 func (c *Coder) Bool(set *bool) {
 	if c.reading {

@@ -4,7 +4,7 @@ package state
 
 import (
 	"net/netip"
-	"slices"
+	"strings"
 
 	"regioncheck/api"
 	"regioncheck/internal/worker/watch/compact"
@@ -41,19 +41,6 @@ func (s *Server) Code(c *compact.Coder) {
 	s.Trips.code(c)
 	s.Last.code(c)
 	s.Site.code(c)
-	if c.HasRest(slices.ContainsFunc(s.Proofs, func(p Proof) bool { return len(p.Discs) > 0 })) {
-		for i := range s.Proofs {
-			codeDiscs(c, &s.Proofs[i].Discs)
-		}
-	}
-}
-
-func codeDiscs(c *compact.Coder, discs *[]api.Circle) {
-	for i := range compact.List(c, discs) {
-		disc := &(*discs)[i]
-		codePoint(c, &disc.Centre)
-		c.Float(&disc.RadiusKm)
-	}
 }
 
 func (p *Pace) code(c *compact.Coder) {
@@ -69,13 +56,30 @@ func (p *Pace) code(c *compact.Coder) {
 	c.Time(&p.AsleepMs)
 }
 
+// withDiscs follows the kind of a proof that has some. One that has none is stored as before cluster version 3.
+const withDiscs = "+discs"
+
 func (p *Proof) code(c *compact.Coder) {
-	compact.Text(c, &p.Kind)
+	marked := string(p.Kind)
+	if len(p.Discs) > 0 {
+		marked += withDiscs
+	}
+	compact.Text(c, &marked)
+	kind, hasDiscs := strings.CutSuffix(marked, withDiscs)
+	if p.Kind == "" { // It is being read.
+		p.Kind = Kind(kind)
+	}
 	c.Time(&p.AtMs)
 	compact.Int(c, &p.AgeMs)
 	compact.Int(c, &p.LastsMs)
 	c.Array(p.Border[:])
 	p.Cited.Code(c)
+	if hasDiscs {
+		for i := range compact.List(c, &p.Discs) {
+			codePoint(c, &p.Discs[i].Centre)
+			c.Float(&p.Discs[i].RadiusKm)
+		}
+	}
 }
 
 // Code makes it a compact.Value.
