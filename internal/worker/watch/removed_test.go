@@ -17,9 +17,8 @@ func TestARejectionJustAfterARemovalIsKeptHoweverManyOthersAre(t *testing.T) {
 	r := newRig(t)
 	r.enrol("a", "b")
 	require.NoError(t, r.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
-		accused := &state.Server{RemovedMs: 1, Proofs: state.Proofs{{Kind: state.Outside}}}
 		for i := range mostMemories {
-			f.Memories.Set(strconv.Itoa(i), accused)
+			f.Memories.Set(strconv.Itoa(i), &state.Server{RemovedMs: 1, Proofs: state.Proofs{{Kind: state.Outside}}})
 		}
 		return nil
 	}))
