@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -241,4 +242,24 @@ func (f Folder) Uploaded(ctx context.Context, info *Info) error {
 		}
 		return err
 	})
+}
+
+// Unfinished reports whether the archive has a pack's head and not all of its slices, as after an upload that was cut short.
+func (f Folder) Unfinished(ctx context.Context, info *Info) (unfinished bool, _ error) {
+	err := f.UseArchived(ctx, info, func(r *Reader) error {
+		if !r.Sliced() {
+			return nil
+		}
+		listed, err := f.Archive.List(ctx, slicePrefix(info))
+		for _, end := range r.sliced.ends {
+			if name := r.sliced.empty(end - 1).name; err == nil && !slices.Contains(listed, name) {
+				_, _, err = f.Archive.Open(ctx, name)
+			}
+		}
+		if unfinished = errors.Is(err, fs.ErrNotExist); unfinished {
+			return nil
+		}
+		return err
+	})
+	return unfinished, err
 }

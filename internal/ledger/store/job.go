@@ -26,7 +26,7 @@ type job struct {
 	packs pack.Folder
 	// consistent is as in pack.Purge.
 	consistent bool
-	// onlyAdds says that the archive lacks the pack.
+	// onlyAdds says that the archive lacks the pack, or part of it.
 	onlyAdds bool
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -145,4 +147,30 @@ func TestALostPackThatIsPutBackPurgedLeavesNoContextInTheIndex(t *testing.T) {
 	l.archive.Objects.Store(info.Name(), without(t, "bettor 4.", info, whole))
 	require.NoError(t, l.settle())
 	l.requireForgotten()
+}
+
+func TestAnUploadThatWasCutShortIsFinishedWhileErasuresWaitForTheOperator(t *testing.T) {
+	t.Parallel()
+	l := newIndexed(t)
+	l.packs.LeastSliced = 1
+	l.fill(1)
+	l.packAll()
+	info := l.Snapshot().Packs[0]
+	purger := l.NewPurger(new(sync.Mutex), in(0))
+	l.startEpoch(1)
+	require.NoError(t, purger.Hold(t.Context(), 0))
+	require.NoError(t, purger.newJob().upload(t.Context(), &info))
+	uploaded, err := l.archive.List(t.Context(), "slice-")
+	require.NoError(t, err)
+	l.archive.Objects.Delete(slices.Max(uploaded))
+
+	l.startEpoch(2)
+	require.NoError(t, purger.Hold(t.Context(), 0))
+	l.remove("guest 0.", len(l.wagers))
+	l.packAll()
+	require.ErrorIs(t, purger.claim(t.Context()), ErrRestarted)
+
+	archiveAll(t, purger)
+	require.NoError(t, l.packs.UseArchived(t.Context(), &info, func(r *pack.Reader) error { return r.Check(t.Context()) }))
+	l.requireFound()
 }

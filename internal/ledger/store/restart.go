@@ -38,10 +38,16 @@ func (s *Store) revisionAtRestart(since uint64) (rev uint64, err error) {
 	return rev, err
 }
 
-// archiveIfNew archives a pack in spite of ErrRestarted, unless the archive has it. That takes nothing from an original, and the
-// backup cannot go on without the pack.
+// archiveIfNew archives a pack in spite of ErrRestarted, unless the archive has all of it. That takes nothing from an original, which
+// keeps its file until then, and the backup cannot go on without the pack.
 func (j job) archiveIfNew(ctx context.Context, info *pack.Info) error {
-	if there, err := j.packs.Archived(ctx, info); there || err != nil {
+	there, err := j.packs.Archived(ctx, info)
+	if there {
+		var unfinished bool
+		unfinished, err = j.packs.Unfinished(ctx, info)
+		there = !unfinished
+	}
+	if there || err != nil {
 		return cmp.Or(err, ErrRestarted)
 	}
 	j.onlyAdds = true
