@@ -5,6 +5,7 @@ package ledger_test
 import (
 	"context"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
 )
 
 // archiveAVerdict puts one of the subject forgotten in a pack in the archive.
@@ -117,5 +120,22 @@ func TestKnownTheListDropsChangesThatLaterOnesReplace(t *testing.T) {
 		before := listedAfter(10)
 		after := listedAfter(10)
 		knowntest.Fails(t, "lists-grow-for-ever", func(t require.TestingT) { require.Equal(t, before, after) })
+	})
+}
+
+func TestKnownAWriterOfTheBucketCannotStopTheLedger(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		kept := s.save("ann")
+		time.Sleep(mostLost)
+		s.Nodes[0].Stop()
+		series := strings.Split(s.names()[0], "-")[:6]
+		name := strings.Join(series, "-") + "-1000-1001-9999-0-log"
+		forged, err := identitytest.New(t).Issue(identity.Ledger, "stranger").Sign("regioncheck "+name, []byte("anything"))
+		require.NoError(t, err)
+		s.archive.Objects.Store(name, forged)
+		s.Nodes[0].Start()
+		_, _, err = s.NewClient(identity.Coordinator).Find(within(t, mostLost), kept.ID)
+		knowntest.Fails(t, "bucket-writer-stops-the-ledger", func(t require.TestingT) { require.NotErrorIs(t, err, rpc.ErrRolledBack) })
 	})
 }

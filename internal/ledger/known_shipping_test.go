@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/pki/identity"
 )
 
 func TestKnownALossOfEveryReplicaLosesNoReturnedVerdict(t *testing.T) {
@@ -110,5 +111,22 @@ func TestKnownNoRecoveryHasWhatAProofGaveUp(t *testing.T) {
 		tape, _ := s.fetch()
 		recovered := packtest.Stored{}.AddFolder(t, tape, "/backup")
 		knowntest.Fails(t, "proof-forks-the-backup", func(t require.TestingT) { require.Empty(t, recovered.Holding([]byte("given up"))) })
+	})
+}
+
+func TestKnownNoRevisionIsUsedAgainAfterARollbackDuringAnUpgrade(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := shipper{ledgertest.NewAt(t, 1, version.V2), t, new(packtest.Archive)}.start()
+		time.Sleep(mostLost)
+		putBack := copyMachines(s.Nodes...)
+		givenUp := changeOften(t, s.Client(), 50)
+		s.save("ann")
+		time.Sleep(mostLost)
+		s.Client().Close()
+		putBack()
+		time.Sleep(mostLost)
+		s.takeWithoutRuling()
+		later := changeOften(t, s.NewClient(identity.Coordinator), 1)
+		knowntest.Fails(t, "revisions-used-again", func(t require.TestingT) { require.Greater(t, later, givenUp) })
 	})
 }

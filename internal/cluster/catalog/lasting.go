@@ -150,9 +150,12 @@ type recoverable interface{ Floor() uint64 }
 
 var _ recoverable = (*ledger.Client)(nil)
 
-// RecoveredSince reports whether there has been a restore or a force since that revision. Any later change may then have
+// givenUp has at most one entry, which only the ledger writes.
+var givenUp = NewKind[uint64](strings.TrimSuffix(entry.GivenUpKey, "/")).Unlisted()
+
+// RecoveredSince reports whether there has been a restore, a force or an accepted rollback since that revision. Any later change may then have
 // been lost, with or without a list, so nothing from before it that may be used only so often is safe to use.
 func (c *Catalog) RecoveredSince(rev uint64) bool {
 	store, running := c.store.(recoverable)
-	return running && rev < store.Floor()
+	return running && rev < max(store.Floor(), givenUp.RevisionOf(c.Snapshot(), ""))
 }

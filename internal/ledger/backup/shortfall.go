@@ -49,7 +49,9 @@ func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archiv
 		return short, err
 	}
 	hasEnd := end.Index == 0 || end.Index <= snap.Index && entry.HistoryOf(snap.Term(end.Index)) == end.History
+	parted := end.Mark.Index != 0 && end.Mark.Index <= snap.Index && end.PartedFrom(snap.Term(end.Mark.Index))
 	if _, err := m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+		parted = parted || end.PartedAt(e)
 		hasEnd = hasEnd || e.GetIndex() == end.Index && position(e).History() == end.History
 		made, err := removalsIn(e)
 		removals = append(removals, made...)
@@ -57,7 +59,7 @@ func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archiv
 	}); err != nil {
 		return short, err
 	}
-	short.ArchiveHasMore = !hasEnd
+	short.ArchiveHasMore = !hasEnd || parted && end.Index != 0
 	if lists != nil {
 		removals = append(removals, lists.Removals...)
 	}

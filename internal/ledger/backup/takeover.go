@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -25,20 +27,37 @@ func snapshotOf(ctx context.Context, client *ledger.Client, m ledger.Member) (*s
 	return snap, nil
 }
 
+// entryOf returns an entry that a replica has applied, or nil if that is packed.
+func entryOf(ctx context.Context, client *ledger.Client, m ledger.Member, index uint64) (found *raftpb.Entry, _ error) {
+	if m.Packed >= index {
+		return found, nil
+	}
+	run, err := client.Entries(ctx, m.Name, index)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := readFrames(run.Frames)
+	if len(entries) > 0 {
+		found = entries[0]
+	}
+	return found, err
+}
+
+// partedFrom reports whether a replica has applied another entry than the one at the end of the archive's backup.
+func partedFrom(ctx context.Context, client *ledger.Client, m ledger.Member, end shipping.End) (bool, error) {
+	if e, err := entryOf(ctx, client, m, end.Mark.Index); e != nil || err != nil {
+		return end.PartedAt(e), err
+	}
+	term, _, err := termOf(ctx, client, m, end.Mark.Index)
+	return end.PartedFrom(term), err
+}
+
 // termOf returns the term of an entry that a replica has applied. If the entry is packed, it also returns the snapshot.
 func termOf(ctx context.Context, client *ledger.Client, m ledger.Member, index uint64) (uint64, *store.Snapshot, error) {
-	if m.Packed < index {
-		run, err := client.Entries(ctx, m.Name, index)
-		if err != nil {
-			return 0, nil, err
-		}
-		if entries, err := readFrames(run.Frames); err != nil {
-			return 0, nil, err
-		} else if len(entries) > 0 {
-			return entries[0].GetTerm(), new(store.Snapshot), nil
-		}
-		m.Packed = index // It has packed since it gave its status.
+	if e, err := entryOf(ctx, client, m, index); e != nil || err != nil {
+		return e.GetTerm(), new(store.Snapshot), err
 	}
+	m.Packed = max(m.Packed, index) // It may have packed since it gave its status.
 	snap, err := snapshotOf(ctx, client, m)
 	if err != nil {
 		return 0, nil, err
@@ -66,6 +85,11 @@ func ArchiveHasMore(ctx context.Context, client *ledger.Client, leader ledger.Me
 	}
 	if term, _, err := termOf(ctx, client, leader, end.Index); err != nil || entry.HistoryOf(term) != end.History {
 		return true, err
+	}
+	if end.Mark.Index != 0 && end.Mark.Index <= applied {
+		if parted, err := partedFrom(ctx, client, leader, end); parted || err != nil {
+			return true, err
+		}
 	}
 	// A ledger that was started from older disks has the same history. Its leader may have yet to see that the two have parted.
 	if leader.History != end.History || holder.Mark().History() != end.History || holder.Index == 0 {

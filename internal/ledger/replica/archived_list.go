@@ -187,6 +187,11 @@ func (e *engine) compareWithList(claim pack.Claim, lost bool) error {
 		e.noteUnsettled(err)
 		return err
 	}
+	if lost {
+		if err := e.passGivenUpLog(ctx); err != nil {
+			return err
+		}
+	}
 	return e.takeSurveyed(ctx, survey)
 }
 
@@ -218,7 +223,11 @@ func (e *engine) surveyAtStart(ctx context.Context, claim pack.Claim, lost bool)
 // takeSurveyed is for the leader, and returns once the ledger has applied what it takes.
 func (e *engine) takeSurveyed(ctx context.Context, survey *store.ListSurvey) (err error) {
 	for history, list := range survey.ToTake {
-		if history != e.store.Applied().History {
+		own := e.store.Applied().History
+		if history >= own {
+			err = e.passGivenUpLog(ctx)
+		}
+		if err == nil && history != own {
 			err = e.renumberAll(ctx, list, history)
 		}
 		if err == nil {

@@ -99,6 +99,9 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 			return 0, nil
 		}
 	}
+	if txn.Writes(entry.GivenUpKey) {
+		next.Rev = max(next.Rev, entry.FloorAt(next.TimeMs))
+	}
 	next.Rev++
 	removals, err := txn.Removals(next.Rev)
 	if err != nil {
@@ -159,7 +162,7 @@ func (s *Store) Changes(after uint64, skip []string) (page entry.Changes, more b
 			if more = rev != page.Rev && size > changesBytes; more {
 				return nil
 			}
-			if key == forgotten {
+			if key == forgotten || key == entry.GivenUpKey {
 				page = entry.Changes{Rev: applied.Rev, Full: true}
 				return nil
 			}

@@ -1,0 +1,99 @@
+package ledger_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
+)
+
+// A log that is given up for older disks has the same history as the one that goes on, or a later one.
+
+// changeOften returns the revision of its last change.
+func changeOften(t *testing.T, c *ledger.Client, times int) (rev uint64) {
+	t.Helper()
+	for n := range times {
+		var err error
+		rev, err = c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "other/" + strconv.Itoa(n), Value: []byte{1}}}})
+		require.NoError(t, err)
+	}
+	return rev
+}
+
+func TestNoRevisionOfALogThatIsGivenUpIsUsedAgain(t *testing.T) {
+	for name, begin := range map[string]func(shipper){
+		"a rollback": func(shipper) {},
+		"an abandoned recovery": func(s shipper) {
+			tape, _ := s.fetch()
+			s.takeArchive(s.restoreFrom(tape))
+		},
+	} {
+		simtest.Run(t, name, func(t *testing.T) {
+			s := startListing(t)
+			kept := changeOften(t, s.Client(), 1)
+			putBack := copyMachines(s.Nodes...)
+			begin(s)
+			givenUp := changeOften(t, s.Client(), 50)
+			s.restrict()
+			putBack()
+			time.Sleep(mostLost)
+			require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
+
+			c := s.NewClient(identity.Coordinator)
+			later := changeOften(t, c, 1)
+			require.Greater(t, later, givenUp)
+			copied := catalog.New(c)
+			_, err := copied.Sync(patient(t))
+			require.NoError(t, err)
+			require.True(t, copied.RecoveredSince(kept), "a token from then may have been used or withdrawn")
+			require.False(t, copied.RecoveredSince(later))
+			changes, err := c.Changes(patient(t), givenUp, 0)
+			require.NoError(t, err)
+			require.True(t, changes.Full, "a copy of the catalog from that log must be made anew")
+		})
+	}
+}
+
+func TestAFolderOfALogThatWasGivenUpLacksWhatTheArchiveHas(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startListing(t)
+		putBack := copyMachines(s.Nodes...)
+		for range 100 {
+			s.save("given up")
+		}
+		time.Sleep(mostLost)
+		tape := backUp(t, s.Cluster)
+		short, err := backup.ShortfallOf(t.Context(), tape, "/backup", s.archive, nil)
+		require.NoError(t, err)
+		require.False(t, short.ArchiveHasMore)
+		s.Client().Close()
+		putBack()
+		time.Sleep(mostLost)
+		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
+		c := s.NewClient(identity.Coordinator)
+		save(t, c, proposal(c, "north", "ann"))
+		time.Sleep(mostLost)
+		c.Close()
+
+		short, err = backup.ShortfallOf(t.Context(), tape, "/backup", s.archive, nil)
+		require.NoError(t, err)
+		assert.True(t, short.ArchiveHasMore, "restore")
+		s.Nodes[0].Wipe()
+		_, err = restore(t, tape, s.Nodes[0])
+		require.NoError(t, err)
+		s.Nodes[0].Start()
+		time.Sleep(mostLost)
+		more, err := backup.ArchiveHasMore(patient(t), s.NewClient(identity.Ledger), s.asOperatorSees(), s.archive)
+		require.NoError(t, err)
+		assert.True(t, more, "take-archive")
+	})
+}
