@@ -10,7 +10,7 @@
 
 **Cost.** The survivor cannot tell whether the proof kept those entries, so they are set aside, with `--accept-loss`, even if it did.
 
-**A force did the same.** A developer (a model) confirmed that lead in a test. A force cannot undo what a replica has applied, so it now refuses where a restore would set verdicts aside, and says to restore. It names the same coordinators as a restore does. That costs a restore where a force used to do.
+**A force did the same.** A developer (a model) confirmed that lead on a cluster, where five challenges got two verdicts. A force cannot undo what a replica has applied, so it now refuses where a restore would set verdicts aside, and says to restore. It names the same coordinators as a restore does. That costs a restore where a force used to do, and the cost above: if the proof had kept those verdicts, the force kept them too. None was returned before the proof, and all that was returned since is lost either way.
 
 **`backup` foretold too few.** It counted only the entries that the survivor had not applied. It now counts all that a restore sets aside.
 
