@@ -110,14 +110,14 @@ func (c *Client) Absent() bool {
 	return c.absences.held() || c.absences.underWay(time.Now())
 }
 
-// InNewHistory reports whether an operator has forced or restored the ledger since every mark that this client knows,
-// and no coordinator is known to have served it yet.
+// InNewHistory reports whether an operator has recovered the ledger for nodes that are all new: this client knows no mark at all,
+// and no coordinator is known to have served that history. Nodes with earlier marks may have been put back to just after a restore.
 func (c *Client) InNewHistory() bool {
 	marks, _ := c.memory.recall()
-	latest := slices.MaxFunc(marks, entry.Mark.Compare)
+	marked := slices.ContainsFunc(marks, func(m entry.Mark) bool { return m.Index > 0 })
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.view.History.Replaces(latest.History()) && c.view.History != c.ServedIn()
+	return !marked && c.view.History.Floor() > 0 && c.view.History != c.ServedIn()
 }
 
 // ServedIn returns the last history that some coordinator is known to have served, or 0.

@@ -258,10 +258,15 @@ func (c *Client) Chunk(ctx context.Context, name, file string, offset uint64) ([
 	return c.callOne(ctx, name, rpc.KindChunk, rpc.EncodeChunk(file, offset))
 }
 
-// Applied returns an index of the log that is past every verdict returned
+// PastReturned returns an index of the log that is past every verdict returned
 // before the call. It needs a replica's identity.
-func (c *Client) Applied(ctx context.Context) (uint64, error) {
-	reply, err := c.call(ctx, rpc.KindApplied, nil)
+func (c *Client) PastReturned(ctx context.Context) (uint64, error) { return c.applied(ctx, nil) }
+
+// Applied returns how far the leader's log goes, even if the archive shows that it lacks verdicts. It needs a replica's identity.
+func (c *Client) Applied(ctx context.Context) (uint64, error) { return c.applied(ctx, []byte{1}) }
+
+func (c *Client) applied(ctx context.Context, request []byte) (uint64, error) {
+	reply, err := c.call(ctx, rpc.KindApplied, request)
 	if err != nil {
 		return 0, err
 	}

@@ -84,11 +84,11 @@ func testACoordinatorThatHearsTheAbsentReplicaLeadGivesNoProof(t *testing.T) {
 	save(t, coordinator, proposal(coordinator, "north", "bob"))
 }
 
-func TestOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
-	simtest.Test(t, testOnlyAHistoryAfterEveryKnownMarkIsNew)
+func TestAHistoryIsNewOnlyToAClientThatKnowsNoMark(t *testing.T) {
+	simtest.Test(t, testAHistoryIsNewOnlyToAClientThatKnowsNoMark)
 }
 
-func testOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
+func testAHistoryIsNewOnlyToAClientThatKnowsNoMark(t *testing.T) {
 	cluster, tape := ledgertest.Start(t, 1), vfs.NewMem()
 	c, n := cluster.Client(), cluster.Nodes[0]
 	save(t, c, proposal(c, "north", "ann"))
@@ -104,8 +104,9 @@ func testOnlyAHistoryAfterEveryKnownMarkIsNew(t *testing.T) {
 
 	rebuilt := cluster.NewClient(identity.Coordinator)
 	time.Sleep(time.Second)
-	rebuilt.Require(before)
 	require.True(t, rebuilt.InNewHistory())
+	rebuilt.Require(before)
+	require.False(t, rebuilt.InNewHistory(), "it may have been put back to just after the restore, with the only replica of that time")
 	rebuilt.Require(c.Mark())
 	require.False(t, rebuilt.InNewHistory(), "a verifier's mark shows that this history has served")
 

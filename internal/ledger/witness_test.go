@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
@@ -72,6 +73,18 @@ func TestTheBackupStopsALedgerWhoseEveryNodeIsRolledBack(t *testing.T) {
 		c := s.NewClient(identity.Coordinator)
 		require.Greater(t, save(t, c, proposal(c, "north", "cy")).Seq, lost.Seq)
 	})
+}
+
+func TestALedgerThatMayBeBehindItsArchiveConfirmsNoBackup(t *testing.T) {
+	for name, fault := range map[string]*func(context.Context) error{"the archive shows it": nil, "the archive is down": new(archiveIsDown)} {
+		simtest.Run(t, name, func(t *testing.T) {
+			s := startShipping(t, 1)
+			s.rollBackEveryNode(fault)
+			taken, err := backup.Take(t.Context(), s.NewClient(identity.Ledger), vfs.NewMem(), "/backup", s.archive, quietly)
+			require.NoError(t, err)
+			require.False(t, taken.Complete)
+		})
+	}
 }
 
 func TestARollbackIsNotServedWhileTheArchiveFails(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Cause.** One verifier counted as a witness.
 
-**Fix.** A coordinator that starts, or that has lost the ledger, needs half of the verifiers or another coordinator. One verifier is enough only just after a force or a restore. [The same limit](k2-witnesses-unreachable.md) stays open.
+**Fix.** A coordinator that starts, or that has lost the ledger, needs half of the verifiers or another coordinator. One verifier is enough [only after a recovery on new machines](one-zone-from-the-restore.md). [The same limit](k2-witnesses-unreachable.md) stays open.
 
 **What is left** has no cure in the nodes. If the old disks start with a coordinator and half of the verifiers that they know, all from before the removal, they hold just what they would after a power cut of that day. Marks on most verifiers would not help, since the fleet may have been replaced too. Only an archive in reach knows better.
 

@@ -6,7 +6,7 @@
 
 **Cause.** One verifier counted as a witness.
 
-**Fix.** A coordinator that starts, or that has lost the ledger, needs half of the verifiers or another coordinator. One verifier is enough only just after a force or a restore.
+**Fix.** A coordinator that starts, or that has lost the ledger, needs half of the verifiers or another coordinator. One verifier is enough [only after a recovery on new machines](one-zone-from-the-restore.md).
 
 **Open:** the same happens if half of the verifiers know no better. The nodes that run then hold just what they would after a plain power cut in which the others died. To wait for those would stop every such restart.
 

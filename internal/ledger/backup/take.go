@@ -174,7 +174,7 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	// A replica that only says that it leads may have been deposed, or not yet know what is committed.
 	confirming, stop := context.WithTimeout(ctx, patience)
 	defer stop()
-	goal, err := t.client.Applied(confirming)
+	goal, err := t.client.PastReturned(confirming)
 	t.Complete = err == nil
 	ask := t.client.AwaitMarks
 	if t.Complete {

@@ -40,7 +40,13 @@ func (e *engine) linearize() error {
 	return elsewhere(refusal)
 }
 
-func (e *engine) appliedIndex(*call, []byte) ([]byte, error) {
+// appliedIndex answers KindApplied. A ledger that may not serve vouches for no index, unless the request has a byte, which asks only for the log's.
+func (e *engine) appliedIndex(c *call, request []byte) ([]byte, error) {
+	if len(request) == 0 {
+		if err := e.checkWhole(c); err != nil {
+			return nil, err
+		}
+	}
 	err := e.linearize()
 	return rpc.EncodeNumber(e.store.Applied().Index), err
 }

@@ -242,13 +242,18 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 
 // mayServe returns nil once the ledger may carry out a coordinator's request, whose marks it has.
 func (e *engine) mayServe(c *call) error {
-	if err := e.forks.err(); err != nil {
-		return fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
-	}
-	if err := e.awaitWitness(c); err != nil {
+	if err := e.checkWhole(c); err != nil {
 		return err
 	}
 	return e.repay()
+}
+
+// checkWhole returns nil once neither a fork nor the archive's backup shows that the log may lack verdicts.
+func (e *engine) checkWhole(c *call) error {
+	if err := e.forks.err(); err != nil {
+		return fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
+	}
+	return e.awaitWitness(c)
 }
 
 func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {
