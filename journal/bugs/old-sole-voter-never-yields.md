@@ -1,6 +1,6 @@
 # One old machine, from when it was the only voter, stopped the ledger
 
-**Found by** an independent tester (a model) of clients' records, on a cluster. No release had it.
+**Found by** an independent tester (a model) of clients' records, on a cluster. The same script stopped release 0.6.0 too, whose cause was not looked for.
 
 **How it showed.** A machine was put back to just after a restore, and started before the two intact replicas. It led alone and never answered them, so no verdict was given. `replica status` showed only that one, and its advice to restore lost 30 returned verdicts.
 

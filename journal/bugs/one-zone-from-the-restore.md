@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of clients' records, on a cluster.
 
-**How it showed.** One replica of three, one coordinator of two and one verifier of five were put back, in a partition, to just after a restore. They served beside the real ledger, without 30 returned verdicts.
+**How it showed.** One replica of three, one coordinator of two and one verifier of five were put back, in a partition, to just after a restore. They served beside the real ledger, without 30 returned verdicts. So did a zone that lost power just after a restore, and came back cut off after the operator had restored elsewhere. Release 0.6.0 had it.
 
 **Cause.** A restored replica is the only voter, and one verifier was witness enough for a history that no known mark belonged to. Nothing on those disks says how long ago the restore was.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestOnlyAHistoryAfterEveryKnownMarkIsNew`, and `TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny`.
+**Test.** `TestAHistoryIsNewOnlyToAClientThatKnowsNoMark`, and `TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny`.
