@@ -4,6 +4,7 @@ package evidence_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -60,5 +61,47 @@ func TestKnownChecksThatEndWithinOneWriteAreNotCompared(t *testing.T) {
 		sessions.Wait()
 		require.EqualValues(t, 2, passed.Load())
 		knowntest.Fails(t, "slow-tab-clears-travel", func(t require.TestingT) { require.NotZero(t, compared.Load()) })
+	})
+}
+
+// An openStore is one that another session can write to.
+type openStore struct{ token string }
+
+func (s *openStore) Load(context.Context) (string, error) { return s.token, nil }
+
+func (s *openStore) Save(_ context.Context, token string) error {
+	s.token = token
+	return nil
+}
+
+func TestKnownAnOvertakenCheckWhoseRepeatFailsIsNeverCompared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, store, want := newService(t), new(openStore), wager
+		want.SubjectKey, want.AnySubjectKey = &s.Verifiers[0].Key, false
+		pass := func() *api.Verdict { return s.save(s.decided(recordtest.Denver, withDevice(recordtest.Denver))) }
+		errGone := errors.New("the device has gone")
+		var overtaken *api.Verdict
+		var previous []string
+		session, err := evidence.NewSession(evidence.SessionConfig{
+			Gate: &evidence.Gate{Keys: s.keys}, Wants: []evidence.Want{want}, NearKm: 500, Previous: store,
+			Check: func(_ context.Context, ask api.Ask) (*api.Verdict, error) {
+				switch previous = append(previous, ask.Previous); len(previous) {
+				case 1:
+					store.token = pass().Token
+					overtaken = pass()
+					return overtaken, nil
+				case 2:
+					return nil, errGone
+				}
+				return pass(), nil
+			},
+		})
+		require.NoError(t, err)
+		defer session.Close()
+		_, err = session.Locate(t.Context(), homeAddress)
+		require.ErrorIs(t, err, errGone, "it passes no wager")
+		_, err = session.Locate(t.Context(), homeAddress)
+		require.NoError(t, err)
+		knowntest.Fails(t, "slow-tab-clears-travel", func(t require.TestingT) { require.Contains(t, previous, overtaken.Token) })
 	})
 }

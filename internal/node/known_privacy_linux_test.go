@@ -4,6 +4,7 @@ package node_test
 
 import (
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/protocol/signed"
 	"regioncheck/internal/worker/removal"
 )
 
@@ -86,5 +88,53 @@ func TestKnownACutOffConsoleTakesARevokedAPIKey(t *testing.T) {
 		err := c.client(key.Secret).Do(t.Context(), http.MethodGet, "/v1/console/key", nil, nil)
 		simtest.Current().Shape(nil)
 		knowntest.Fails(t, "revoked-where-unheard", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
+
+func TestKnownAnAuditKeyLearnsThatANameWasErased(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		_, verdict := c.confirm()
+		c.doing("audit erase --yes --subject " + verdict.Subject + ofTenant)()
+		auditor := c.client(c.must("api-keys", "create", "--tenant", tenant, "--scope", "audit"))
+		erasedUpTo := func(subject string) uint64 {
+			page, err := auditor.BeginExtract(t.Context(), api.AuditQuery{Subject: subject}, verdict.Seq)
+			require.NoError(t, err)
+			page, err = auditor.ContinueExtract(t.Context(), page.Manifest, 10)
+			require.NoError(t, err)
+			manifest, _, err := signed.Peek[api.ManifestClaims](page.Manifest)
+			require.NoError(t, err)
+			require.True(t, manifest.Complete)
+			return manifest.Erased
+		}
+		unknown, erased := erasedUpTo("never checked"), erasedUpTo(verdict.Subject)
+		knowntest.Fails(t, "traces-outlive-erasure", func(t require.TestingT) { require.Equal(t, unknown, erased) })
+	})
+}
+
+func TestKnownACheckBeforeALateListKeepsAnErasedPlace(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		_, erased := c.confirm()
+		c.must("backup", c.tape(), "--credentials", c.Credentials("l1"))
+		c.doing("audit erase --yes --subject " + erased.Subject + ofTenant)()
+		late, err := os.ReadFile(c.listOf("l1"))
+		require.NoError(t, err)
+		c.restartRestoredWithout("l1", "c1")
+		next, err := c.shared.Load().Submit(t.Context(), c.measureAfter(erased))
+		require.NoError(t, err)
+
+		c.stop("l1")
+		require.NoError(t, os.WriteFile(c.listOf("l1"), late, 0o600))
+		c.run("l1")
+		time.Sleep(time.Minute)
+		read := func(v *api.Verdict) *api.Verdict {
+			stored, err := c.shared.Load().Verdict(t.Context(), v.Challenge)
+			require.NoError(t, err)
+			return stored
+		}
+		require.NotNil(t, read(erased).Redacted)
+		travel := read(next).Travel
+		knowntest.Fails(t, "erased-place-returns", func(t require.TestingT) { require.Nil(t, travel) })
 	})
 }

@@ -18,3 +18,5 @@
 | The tenant's backend | This could work: a library would not hand on a challenge that is dated ahead of its own clock. It would also stop the checks of every backend whose clock is behind |
 
 A tenant that gives each challenge a `context` which is used once, and soon, is not affected.
+
+**Test.** `TestKnownClocksThatAreAllAheadDateAVerdict` is expected to fail. It can only be as plain as it is: nothing in the cluster differs from a true run a day later.

@@ -34,7 +34,8 @@ The first three need cluster version 3.
 **Cost.** A hash and a look-up in each ask that has a previous verdict, and in each submission that has an origin. A replica hashes a subject only for a save that an erasure has overtaken, and the leader for each save during a pause.
 An erasure takes one more commit, and in a busy tenant's log it is made twice. Meanwhile its subject's submissions get retry-later, for 10 s if the second attempt never comes.
 
-**What is left.** Until a late list brings a lost erasure, the ledger knows nothing of it. A check in that time keeps its origin.
+**What is left.** Until a late list brings a lost erasure, the ledger knows nothing of it. A check in that time keeps its origin: `TestKnownACheckBeforeALateListKeepsAnErasedPlace`.
+At the ask, nothing tells that token from one that was never erased. To ignore every token from before a restore would clear every subject's `impossible_travel`. To widen the erasure when its list comes would redact verdicts that nobody asked to erase, and that may be held.
 
 **Tests.** `TestAnErasedVerdictIsNoOriginOfTravel`, `TestACheckThatIsOpenDuringAnErasureSavesNoErasedPlace`, `TestASaveThatWasJudgedBeforeItsSubjectsErasureIsRefused`,
 `TestAnErasureCoversAVerdictThatIsSavedWhileItIsMade`, `TestAnErasureEndsHoweverBusyItsSubjectIs`, `TestAVerdictThatWasJudgedBeforeItsSubjectsErasureIsNotSetAside`,

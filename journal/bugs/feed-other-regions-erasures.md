@@ -13,4 +13,4 @@
 **What is left.** A reader must never miss the erasure of a verdict that it holds. So every key still gets an erasure whose count was cut short, and all erasures once the log has had a recovery or an expiry: a reader may hold verdicts that the ledger no longer has.
 To know their regions, the ledger would have to keep a record of each subject beyond the retention period.
 
-**Tests.** `TestARegulatorFollowsItsOwnRegionAndNoOther`. `TestKnownAfterARestoreAFeedHasOtherRegionsErasures` shows what is left.
+**Tests.** `TestARegulatorFollowsItsOwnRegionAndNoOther`. `TestKnownAfterARestoreAFeedHasOtherRegionsErasures` and `TestKnownAnErasureReachesOtherRegionsFeedsAfterAnExpiryOrAShortCount` show what is left.

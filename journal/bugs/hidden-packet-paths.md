@@ -36,3 +36,4 @@ The verifier's own queue then decides the verdict, which the brief rules out. Th
 
 So one that is added while a verifier runs goes unnoticed for up to 1.25 s. The kernel announces no tcx program, so only polling can find one. Each needs the root of the verifier's host to have installed code that joins strangers' packets, which makes that verifier a liar, and the default rule survives one of those, but not a whole fleet that is set up so.
 No trip has been seen timed short in this way.
+`TestKnownAJoinerThatIsAddedIsNoticedOnlyAtTheNextPoll` shows the verifier's part of that delay, and no short trip.

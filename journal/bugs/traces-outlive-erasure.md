@@ -14,4 +14,4 @@ An expired verdict stays redacted in its pack until the tenant's last verdict th
 - *An extract that is silent about erasures.* A tenant could then erase a subject's verdicts and give an auditor a signed statement that there were none.
 - *Removing labels.* The replicas' lists are only appended to, and must bring a lost hold back. They could hold the label under a key that the erasure deletes, but that key would have to outlast a restore too. A hold with no label leaves nothing.
 
-**Tests.** `TestKnownAnErasedNameCanBeGuessed`, `TestKnownAnExpiredVerdictsOutlineStaysInItsPack` and `TestKnownAHoldsLabelOutlivesTheErasure`.
+**Tests.** `TestKnownAnErasedNameCanBeGuessed`, `TestKnownAnAuditKeyLearnsThatANameWasErased`, `TestKnownAnExpiredVerdictsOutlineStaysInItsPack` and `TestKnownAHoldsLabelOutlivesTheErasure`.

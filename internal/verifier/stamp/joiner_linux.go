@@ -14,7 +14,7 @@ import (
 )
 
 // joinerNote exists if InspectHost last found a joiner, or could not rule one out.
-const joinerNote = "/run/regioncheck-packet-joiner"
+var joinerNote = "/run/regioncheck-packet-joiner"
 
 // InspectHost returns the name of a joiner, if it finds one, and leaves word for the host's verifiers.
 func InspectHost() (string, error) {

@@ -3,8 +3,12 @@
 package stamp
 
 import (
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -24,4 +28,25 @@ func TestKnownWithoutNetAdminASystemThatAcknowledgesAtOnceGetsNoStamp(t *testing
 	c.acknowledgeAtOnce()
 	stamped := c.answered()
 	knowntest.Fails(t, "unprivileged-verifier-loses-stamps", func(t require.TestingT) { require.True(t, stamped) })
+}
+
+func TestKnownAJoinerThatIsAddedIsNoticedOnlyAtTheNextPoll(t *testing.T) {
+	defer func(path string) { joinerNote = path }(joinerNote)
+	joinerNote = filepath.Join(t.TempDir(), "joiner")
+	if unannouncedPaths() {
+		t.Skip("this host has segment routing")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		g, err := newIngress()
+		require.NoError(t, err)
+		defer g.close()
+		g.refresh()
+		require.NoError(t, os.WriteFile(joinerNote, []byte("IPsec\n"), 0o600))
+		g.refresh()
+		atOnce := g.unannounced
+		time.Sleep(pollEvery)
+		g.refresh()
+		require.True(t, g.unannounced)
+		knowntest.Fails(t, "hidden-packet-paths", func(t require.TestingT) { require.True(t, atOnce) })
+	})
 }
