@@ -22,6 +22,8 @@ The first three need cluster version 3.
 
 **Wrong guess.** That the open check could be saved without its origin. The challenge's id covers the origin, and the reports sign the id.
 
+On real processes, four provers checked two subjects with `previous` while those were erased in a loop, and nodes were paused and killed. Before the pause, 5 of 72 verdicts had an origin that an erasure below them covered. With it, none of 1,676 had, in two runs.
+
 **Not taken,** for a verdict that overtakes an erasure:
 
 | Option | Why not |
@@ -32,7 +34,7 @@ The first three need cluster version 3.
 | A pause in the catalog | A coordinator that died, or a wrong date, would leave it standing |
 
 **Cost.** A hash and a look-up in each ask that has a previous verdict, and in each submission that has an origin. A replica hashes a subject only for a save that an erasure has overtaken, and the leader for each save during a pause.
-An erasure takes one more commit, and in a busy tenant's log it is made twice. Meanwhile its subject's submissions get retry-later, for 10 s if the second attempt never comes.
+An erasure takes one more commit, and in a busy tenant's log it is made twice, with a count of up to 3 s each time. Meanwhile its subject's submissions get retry-later, for 10 s if the second attempt never comes.
 
 **What is left.** Until a late list brings a lost erasure, the ledger knows nothing of it. A check in that time keeps its origin: `TestKnownACheckBeforeALateListKeepsAnErasedPlace`.
 At the ask, nothing tells that token from one that was never erased. To ignore every token from before a restore would clear every subject's `impossible_travel`. To widen the erasure when its list comes would redact verdicts that nobody asked to erase, and that may be held.
