@@ -8,7 +8,8 @@
 The odd server's follow-up was INCONCLUSIVE, with discs of 820 to 2,400 km where the border is about 840 km away. Its first check had proven it away from its site, so it was rightly flagged, and not `outside`.
 The script compared the number of flagged servers with the number of rejected ones.
 
-**Fix.** The script compares the names that are `outside` with those that the log rejects, and requires a flag on all sixteen and each agent's verdict in the log.
+**Fix.** The script compares the names that are `outside` with those that the log rejects, and requires each agent's verdict in the log. It held in 3 runs of 3 on one core, where only 11 or 12 servers were rejected.
+A first version also required a flag on all sixteen. On one core some checks have discs of 8,000 km and prove nothing, so that was wrong too.
 
 **Two other scripts** that failed their set-up were traced at the same time.
 

@@ -7,7 +7,7 @@
 **Cause.** A lost probe or answer is repeated after 10 ms, and time runs from the first copy. So each loss was a slow answer, and a slot has 62 packets at each witness.
 
 **Fix.** A verifier that counts slow answers sends each probe after the first twice, and a prover with data sends each such answer twice. An answer is then slow only if both copies of one are lost.
-With 3% lost each way, 3 slots of 105 were slow on a cluster whose cores were also compiling, and nobody was flagged. By calculation, 13% of slots are slow at a loss of about 8%.
+With 3% lost each way, 3 slots of 105 were slow on a cluster whose cores were also compiling, and nobody was flagged. Before the fix, on cores as busy, 74 were slow and all three servers were flagged. Under the same loss, hosts with 5% and 2% of their data abroad were still flagged within 37 slots. By calculation, 13% of slots are slow at a loss of about 8%.
 
 A cheater gains nothing, since time still runs from the first copy and only the first answer counts. The copy leaves in a later write, once the first has been stamped, so it cannot overtake that.
 The first probe goes once, because its address may be forged.
@@ -23,7 +23,8 @@ A host that has moved 2% of its data has 6% of its answers late, at random. A ro
 | Allow for the loss that is measured with probes of the key alone | A host would delay as many of those |
 | Replace a lost probe with a new nonce | It is another try for a host that lacks blocks |
 
-**The verifiers that [stand in for witnesses](witnesses-not-picked.md)** bring this to servers that have never been confirmed, as a second tester (a model) suspected. With two anchors an honest server is confirmed, so such a server has one.
-It is scored as a confirmed server with one witness is: a slot is slow if that verifier saw two slow answers. To leave it unscored would let a host with one anchor and 5% of its data abroad go unflagged.
+**The verifiers that [stand in for witnesses](witnesses-not-picked.md)** bring this to servers that have never been confirmed, as a second tester (a model) suspected. On a cluster, one whose route to its only anchor held three packets in ten for 3 ms was flagged after 49 slots, each of which had at least 2 slow answers.
+Release 0.6.0 does not score such a server. With two anchors and enough reports an honest server is confirmed, so this takes a site with one.
+It is scored as a confirmed server with one witness is: a slot is slow if that verifier saw two slow answers. To leave it unscored would let a host with one anchor and 5% of its data abroad go unflagged, since its reports are the same.
 
 **Tests.** `TestALostProbeIsNoSlowAnswer`, `TestTheCopyOfAProbeWaitsUntilTheProbeHasLeft` and `TestAnAnswerThatMayBeCountedGoesTwice`. `TestKnownABadRouteGetsAnHonestServerFlagged` is expected to fail.

@@ -18,7 +18,7 @@ A rejection under a border that has been replaced now stops counting after ten i
 
 **A fault of the second fix,** found by its author (a model), by reading. Any new border ended `outside`, even one that left the server as far outside.
 From cluster version 3 a rejection keeps its reports' discs, and the judge decides them again under the border of each later check. It lapses only if they get no REJECTED there.
-The verdict's signed circle would be smaller to store, but it can reach into the very region that rejected it. `TestANewBorderEndsOutsideOnlyIfItMayHoldTheServer` shows the fix. It costs about 150 bytes for each rejection, and one more judgement at each such check.
+The verdict's signed circle would be smaller to store, but it can reach into the very region that rejected it. `TestANewBorderEndsOutsideOnlyIfItMayHoldTheServer` shows the fix, and so did a cluster whose coordinators restarted after the new border. It costs about 150 bytes for each rejection, and one more judgement at each such check.
 
 **Left.** Any new border still ends a rejection that has no discs: one from before `upgrade finish`, or one whose server has been removed since. A removed server's memory must not tell where it was, because its name may be erased. Its tenant could also end the evidence by that erasure.
 A rejection that has lapsed under a border which may hold the server comes back only with its own border. Statements keep the incident, and list every border.

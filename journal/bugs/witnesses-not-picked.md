@@ -10,6 +10,8 @@
 
 **Not built.** Always picking the witnesses would make a slot's challenge depend on the fold, which coordinators reach at different times. The best anchors of the submitted reports would let the host choose.
 
+**Cost.** An honest server that has never been confirmed [can be flagged](lossy-link-flagged.md) if its route delays many packets, as a confirmed one can.
+
 **Left.** A host that delays every answer leaves no anchor, and is then judged [by its round trips alone](moved-data-never-scored.md).
 
 **Tests.** `TestTheNearestVerifiersStandInForWitnessesThatAreNotPicked` and `TestAHostThatWithholdsReportsSoAsNeverToBeConfirmedIsScored`.
