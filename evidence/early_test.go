@@ -2,11 +2,14 @@ package evidence_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/evidence"
 )
 
@@ -38,4 +41,26 @@ func TestAnExtractVerifiesThoughTheLedgersClockLeaptAsItBegan(t *testing.T) {
 	s.bet("alice")
 	_, err := s.verify(s.extract(ofAlice), evidence.VerifyOptions{})
 	require.NoError(t, err)
+}
+
+func TestAStatementMustReachUntilTheTimeAskedFor(t *testing.T) {
+	s := newService(t)
+	s.nowMs = time.Now().UnixMilli()
+	s.bet("a")
+	end, textHash := time.Date(2001, 2, 1, 0, 0, 0, 0, time.UTC), sha256.Sum256([]byte(api.StatementTitle))
+	s.statement = func() *api.Statement {
+		return &api.Statement{
+			Version: api.StatementVersion, Tenant: "northline", To: end, Speed: api.LeastSpeed,
+			Checkpoint: *s.checkpoint(), TextHash: hex.EncodeToString(textHash[:]),
+		}
+	}
+	file := bytes.NewBufferString(api.StatementTitle)
+	_, err := evidence.WriteStatement(t.Context(), s.client(), file, api.StatementQuery{})
+	require.NoError(t, err)
+	verify := func(until time.Time) error {
+		_, err := evidence.VerifyStatement(t.Context(), file.Bytes(), evidence.VerifyOptions{AuditKey: s.ring.JWKS().AuditKey, Until: until})
+		return err
+	}
+	require.NoError(t, verify(end))
+	require.ErrorContains(t, verify(end.AddDate(0, 1, 0)), "its period ends at 2001-02-01")
 }

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -182,8 +183,10 @@ func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*
 		return nil, err
 	}
 	tokenLine := bytes.Count(text, []byte("\n")) + 3
-	options.AllowIncomplete = true // The signed statement names the verdicts that must be there.
-	summary, err := Verify(ctx, bytes.NewReader(extract), options)
+	ofExtract := options
+	ofExtract.AllowIncomplete = true // The signed statement names the verdicts that must be there.
+	ofExtract.Until = time.Time{}    // It also has its own end, which may be long before its extract was made.
+	summary, err := Verify(ctx, bytes.NewReader(extract), ofExtract)
 	if flaw, flawed := errors.AsType[*FlawError](err); flawed {
 		flaw.Line += tokenLine
 	}
@@ -194,6 +197,9 @@ func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*
 	s, err := signed.Open[api.Statement](string(token), keys, api.StatementType)
 	if err == nil {
 		err = checkStatement(s, text, summary, verdicts, options.Lab)
+	}
+	if err == nil && s.To.Before(options.Until) {
+		err = fmt.Errorf("its period ends at %s, before %s", s.To.Format(time.RFC3339), options.Until.Format(time.RFC3339))
 	}
 	if err != nil {
 		return nil, &FlawError{tokenLine, fmt.Errorf("the statement: %w", err)}

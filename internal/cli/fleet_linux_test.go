@@ -118,6 +118,8 @@ func TestServersFromEnrolmentToReport(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "kept.txt"), []byte(run(0, "fleet", "statement", "--from", today)), 0o600))
 	assert.Contains(t, verify(0, statement, "--kept", "kept.txt"), "1 CONFIRMED")
+	verify(0, statement, "--until", today)
+	assert.Contains(t, verify(3, statement, "--until", "2999-01-01"), "its period ends at")
 	verify(0, "\uFEFF"+strings.ReplaceAll(statement, "\n", "\r\n"))
 	assert.Contains(t, verify(3, strings.Replace(statement, "proven away from", "proven close to", 1)), "not the one that was signed")
 	assert.Contains(t, verify(3, regexp.MustCompile(`\{"verdict".*\n`).ReplaceAllString(statement, "")), "it is not in the file")

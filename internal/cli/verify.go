@@ -54,7 +54,7 @@ With - the export is read from standard input. The exit code is 3 if it does not
 	flags.Uint64Var(&options.After, "after", 0, "accept an export that starts after this sequence number")
 	flags.BoolVar(&options.AllowIncomplete, "allow-incomplete", false, "accept an extract that may lack verdicts, such as one made by 0.5.1 or earlier")
 	flags.BoolVar(&options.Complete, "complete", false, "also refuse the export of a single verdict")
-	timeFlag(flags, &options.Until, "until", "refuse an export or an extract that ends before this date or time")
+	timeFlag(flags, &options.Until, "until", "refuse an export, an extract or a statement that ends before this date or time")
 	command.MarkFlagsMutuallyExclusive("until", "allow-incomplete")
 	command.MarkFlagsMutuallyExclusive("complete", "allow-incomplete")
 	flags.BoolVar(&options.Lab, "lab", false, "accept verdicts from a lab's slowed map")
