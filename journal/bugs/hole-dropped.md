@@ -12,8 +12,7 @@
 
 **Test.** `TestARingAmongPropertiesOrInADescriptionIsRefused` and `TestZonesThatMayBeOnePageOfSeveralAreRefused`.
 
-**Other notations and languages.** A descriptive member such as `metadata` is also refused for a run of numbers that ends with the pair that it began with. A border with an unknown flag or count is refused if its number of features is a
-multiple of 10 or 25, as a full page's is. That is a guess, and no rule can be exact: the same bytes are a whole border from a server that means something else by the word. See `TestARingInANotationOfItsOwnIsRefused` and `TestAFullPageThatSaysSoInAnotherLanguageIsRefused`.
+**Other notations and languages.** A descriptive member such as `metadata` is also refused for a run of numbers that ends with the pair that it began with. See `TestARingInANotationOfItsOwnIsRefused`. Pages in any language now have [one rule](page-taken-for-whole.md).
 
 **A bug of the fix,** found by a tester (a model). A table of years and populations was refused as a ring. Lists that run from one year to another are now passed over (`TestATableAmongThePropertiesIsNoRing`).
 Townships such as `1N 68W` are still refused, since they read as places.

@@ -21,11 +21,11 @@ type contents struct {
 	positions, rings, points, lines, blanks, hidden int
 }
 
-// collect reads the geometries of some of the chosen features. layers has those in which the file has had polygons so far.
-func collect(features []feature, layers map[string]bool) (*contents, error) {
-	c := new(contents)
+// collect reads the geometries of some of the chosen features.
+func (in *reading) collect(features []feature) (*contents, error) {
+	c, layers := new(contents), in.layers
 	for _, f := range features {
-		before, pointsBefore := len(c.polygons), c.points
+		before, pointsBefore, ignoredBefore := len(c.polygons), c.points, c.ignored()
 		if err := f.geometry.addTo(c, f.label()); err != nil {
 			return nil, err
 		}
@@ -33,9 +33,15 @@ func collect(features []feature, layers map[string]bool) (*contents, error) {
 			return nil, fmt.Errorf("%s: %w", f.label(), err)
 		}
 		if c.points > pointsBefore && len(c.polygons) == before { // Beside a polygon, a point is its centre.
-			if err := refuseCircle(f.label(), f.properties); err != nil {
+			if err := refuseCircle(f.label()+" is a Point", f.properties); err != nil {
 				return nil, err
 			}
+		}
+		if err := checkFlatFeature(f, c.polygons[before:], in.doubt); err != nil {
+			return nil, err
+		}
+		if len(c.polygons) == before && c.ignored() == ignoredBefore { // an empty geometry
+			c.blanks++
 		}
 		for i := before + 1; i < len(c.polygons); i++ {
 			c.polygons[i].sibling = true
@@ -47,15 +53,8 @@ func collect(features []feature, layers map[string]bool) (*contents, error) {
 		if len(layers) > 1 {
 			return nil, fmt.Errorf("the file has polygons in several layers, such as %s: choose one with --layer", some(layers, ""))
 		}
-		// A property of that name that is no list is something else, such as the name of a town.
-		if text := f.properties["centre"]; strings.HasPrefix(text, "[") {
-			var centre []float64
-			if json.Unmarshal([]byte(text), &centre) != nil || len(centre) < 2 {
-				return nil, fmt.Errorf("%s: the centre property must be [longitude, latitude]", f.label())
-			}
-			c.centres = append(c.centres, geo.Point{Lat: centre[1], Lon: centre[0]})
-		} else if text != "" && text != "null" && c.notes == nil {
-			c.notes = []string{fmt.Sprintf("ignored the centre property %.40q, which is not [longitude, latitude]", text)}
+		if err := c.addCentre(f); err != nil {
+			return nil, err
 		}
 	}
 	if c.lines > 0 && len(c.polygons) == 0 {
@@ -64,6 +63,22 @@ func collect(features []feature, layers map[string]bool) (*contents, error) {
 	c.noteCounts()
 	return c, nil
 }
+
+func (c *contents) addCentre(f feature) error {
+	// A property of that name that is no list is something else, such as the name of a town.
+	if text := f.properties["centre"]; strings.HasPrefix(text, "[") {
+		var centre []float64
+		if json.Unmarshal([]byte(text), &centre) != nil || len(centre) < 2 {
+			return fmt.Errorf("%s: the centre property must be [longitude, latitude]", f.label())
+		}
+		c.centres = append(c.centres, geo.Point{Lat: centre[1], Lon: centre[0]})
+	} else if text != "" && text != "null" && c.notes == nil {
+		c.notes = []string{fmt.Sprintf("ignored the centre property %.40q, which is not [longitude, latitude]", text)}
+	}
+	return nil
+}
+
+func (c *contents) ignored() int { return c.points + c.lines + c.blanks }
 
 func (c *contents) noteCounts() {
 	if c.lines > 0 {
@@ -81,10 +96,10 @@ func (c *contents) noteCounts() {
 }
 
 // refuseCircle fails if a point has a radius, which is how drawing tools save a circle. They do not agree on its unit.
-func refuseCircle(point string, values map[string]string) error {
+func refuseCircle(what string, values map[string]string) error {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if strings.Contains(strings.ToLower(name), "radius") && !slices.Contains([]string{"", "null", "0"}, values[name]) {
-			return fmt.Errorf("%s is a Point with a %.40q, and circles are not read: make it a Polygon, or leave it out", point, name)
+			return fmt.Errorf("%s with a %.40q, and circles are not read: draw its outline as a Polygon, or leave it out", what, name)
 		}
 	}
 	return nil
@@ -116,7 +131,7 @@ func (c *contents) addParts(parts [][][]position, name string, rule func([]ring)
 			}
 			rings = append(rings, r)
 		}
-		if len(rings) > 0 {
+		if slices.ContainsFunc(rings, func(r ring) bool { return len(r) > 0 }) {
 			p := rule(rings)
 			p.name = name
 			c.polygons = append(c.polygons, p)

@@ -16,8 +16,8 @@ type feature struct {
 	layer    string // the member of a zip or a topology that it is from
 	// wholeLayer says that it stands for a layer that cannot be read. Any condition might match there.
 	wholeLayer bool
-	// oddMember names a member of its collection that may say, in words that are not known, that there are more pages.
-	oddMember string
+	// ifZone refuses it as a zone, since its collection may say, in words that are not known, that there are more pages.
+	ifZone error
 	attributes
 }
 
@@ -120,6 +120,10 @@ func (c condition) holds(f feature) bool {
 	return has && value == c.value
 }
 
+func anyHolds(alternatives []condition, f feature) bool {
+	return slices.ContainsFunc(alternatives, func(c condition) bool { return c.holds(f) })
+}
+
 // narrow keeps the features that have, for each property that is named, one of the values given for it. Every condition
 // must hold for one that is kept, so that none is ignored.
 func narrow(features []feature, where []string) ([]feature, error) {
@@ -136,10 +140,11 @@ func narrow(features []feature, where []string) ([]feature, error) {
 		}
 		byProperty[property] = append(byProperty[property], conditions[i])
 	}
+	if err := refuseRespelt(features, byProperty); err != nil {
+		return nil, err
+	}
 	for _, alternatives := range byProperty {
-		features = slices.DeleteFunc(features, func(f feature) bool {
-			return !slices.ContainsFunc(alternatives, func(c condition) bool { return c.holds(f) })
-		})
+		features = slices.DeleteFunc(features, func(f feature) bool { return !anyHolds(alternatives, f) })
 	}
 	for _, c := range conditions {
 		if !slices.ContainsFunc(features, c.holds) {

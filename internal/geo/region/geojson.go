@@ -94,6 +94,7 @@ func readJSON(text []byte) (features []feature, err error) {
 		return nil, errTooManyObjects
 	}
 	text = bytes.ReplaceAll(text, []byte("\x1e"), []byte(" ")) // the record separator of RFC 8142
+	facts := 0
 	for in := jsontext.NewDecoder(bytes.NewBuffer(text), lenient); ; {
 		var top object
 		if err := json.UnmarshalDecode(in, &top); errors.Is(err, io.EOF) {
@@ -107,7 +108,13 @@ func readJSON(text []byte) (features []feature, err error) {
 		if err := top.checkMembers(); err != nil && (top.Type == "FeatureCollection" || top.Type == "Topology") {
 			return nil, err
 		}
-		members, oddMember := []*object{&top}, ""
+		var ifZones error
+		if top.Type == "FeatureCollection" || top.Type == "GeometryCollection" || top.Type == "Topology" {
+			if ifZones, err = top.checkWhole(&facts); err != nil {
+				return nil, err
+			}
+		}
+		members, before := []*object{&top}, len(features)
 		switch top.Type {
 		case "":
 			return nil, errUntyped
@@ -118,18 +125,17 @@ func readJSON(text []byte) (features []feature, err error) {
 			}
 			features, members = append(features, found...), nil
 		case "FeatureCollection":
-			if err := top.checkWhole(); err != nil {
-				return nil, err
-			}
-			members, oddMember = top.Features, top.oddMember()
+			members = top.Features
 		}
 		for _, member := range members {
 			f, err := cmp.Or(member, &object{Type: "Feature"}).feature(len(features) + 1)
 			if err != nil {
 				return nil, err
 			}
-			f.oddMember = oddMember
 			features = append(features, f)
+		}
+		for i := before; i < len(features); i++ {
+			features[i].ifZone = ifZones
 		}
 	}
 }
@@ -227,7 +233,7 @@ func (o *object) eachPolygonal(c *contents, name string, add func(g *object, nam
 		for member, value := range o.otherMembers() {
 			members[member] = typed(value)
 		}
-		if err := refuseCircle(name, members); err != nil {
+		if err := refuseCircle(name+" is a Point", members); err != nil {
 			return err
 		}
 	case "LineString", "MultiLineString":

@@ -15,8 +15,8 @@ func TestKnownAnOpenRingInANotationOfItsOwnIsDropped(t *testing.T) {
 	knowntest.Fails(t, "hole-dropped", func(t require.TestingT) { require.Error(t, err) })
 }
 
-func TestKnownAShortPageThatSaysSoInAnotherLanguageIsTakenForWhole(t *testing.T) {
-	_, err := Parse([]byte(`{"hay_mas":true,`+collectionOf(featureOf(`{}`, polygonOf(square)))[1:]), Options{})
+func TestKnownAPageThatSaysSoOnlyInWordsIsTakenForWhole(t *testing.T) {
+	_, err := Parse([]byte(`{"description":"resultado parcial",`+collectionOf(featureOf(`{}`, polygonOf(square)))[1:]), Options{})
 	knowntest.Fails(t, "hole-dropped", func(t require.TestingT) { require.Error(t, err) })
 }
 

@@ -50,11 +50,12 @@ type reading struct {
 func newReading(doubt doubtRule) *reading { return &reading{doubt: doubt, layers: map[string]bool{}} }
 
 func (in *reading) area(features []feature, options Options) (*Region, error) {
-	file, err := collect(features, in.layers)
+	file, err := in.collect(features)
 	if err != nil {
 		return nil, err
 	}
-	rings, repairs, err := unite(file.polygons, in.doubt)
+	o := overlay{doubt: in.doubt}
+	rings, repairs, err := o.unite(file.polygons)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +69,11 @@ func (in *reading) area(features []feature, options Options) (*Region, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.notes = slices.Concat(repairs, file.notes, noteJoined(features, options))
+	flats, err := r.checkFlats(o.flats, in.doubt)
+	if err != nil {
+		return nil, err
+	}
+	r.notes = slices.Concat(repairs, flats, file.notes, noteJoined(features, options))
 	var centre geo.Point
 	switch {
 	case options.Centre != nil:

@@ -93,10 +93,10 @@ func TestUnionOfRandomTriangles(t *testing.T) {
 				each = append(each, r)
 			}
 		}
-		rings, _, err := unite(polygons, doubtIsOutside)
+		rings, _, err := new(overlay).unite(polygons)
 		require.NoError(t, err)
 		slices.Reverse(polygons)
-		again, _, err := unite(polygons, doubtIsOutside)
+		again, _, err := new(overlay).unite(polygons)
 		require.NoError(t, err)
 		require.Equal(t, canonical(rings), canonical(again))
 

@@ -31,6 +31,7 @@ type flaw struct {
 const (
 	ringCrosses = "the border crosses itself at %v, or goes twice around the same area"
 	holeStrays  = "at %v a hole lies outside the outer ring or in another hole, or outer rings overlap"
+	allHole     = "at %v holes cover the whole of an outer ring"
 )
 
 func once(winding int) bool  { return winding == 1 }
@@ -42,22 +43,26 @@ func (o *overlay) resolve(p polygon) (all []ring, err error) {
 	if o.doubt == doubtIsInside {
 		inside, inHole = atAll, once
 	}
-	for i, r := range slices.Concat(p.outers, p.holes) {
-		if r = r.corners(); r == nil {
-			continue
-		}
-		if r.area() < 0 {
-			r = r.reversed()
-		}
-		paths, err := o.arrangeNoting([]ring{r}, p.name, ringCrosses)
+	for _, r := range p.outers {
+		rings, err := o.outlineOf(r, p.name, inside)
 		if err != nil {
 			return nil, err
 		}
-		if i < len(p.outers) {
-			all = append(all, outline(paths, inside)...)
-			continue
+		if len(rings) == 0 && len(r) > 0 {
+			o.flats = append(o.flats, flatRing{polygon: p.name, ring: r})
 		}
-		for _, hole := range outline(paths, inHole) {
+		all = append(all, rings...)
+	}
+	outers := len(all)
+	for _, r := range p.holes {
+		rings, err := o.outlineOf(r, p.name, inHole)
+		if err != nil {
+			return nil, err
+		}
+		if len(rings) == 0 && len(r) > 0 {
+			o.flats = append(o.flats, flatRing{polygon: p.name, ring: r, hole: true})
+		}
+		for _, hole := range rings {
 			all = append(all, hole.reversed())
 		}
 	}
@@ -65,7 +70,23 @@ func (o *overlay) resolve(p polygon) (all []ring, err error) {
 		return all, nil
 	}
 	paths, err := o.arrangeNoting(all, p.name, holeStrays)
-	return outline(paths, inside), err
+	if err != nil {
+		return nil, err
+	}
+	left := outline(paths, inside)
+	return left, o.checkCovered(all[:outers], left, p.name)
+}
+
+// outlineOf returns the outline of what one ring encloses, whichever way it winds.
+func (o *overlay) outlineOf(r ring, polygon string, within func(winding int) bool) ([]ring, error) {
+	if r = r.corners(); r == nil {
+		return nil, nil
+	}
+	if r.area() < 0 {
+		r = r.reversed()
+	}
+	paths, err := o.arrangeNoting([]ring{r}, polygon, ringCrosses)
+	return outline(paths, within), err
 }
 
 // arrangeNoting arranges rings that should wind at most once around any place, and notes where they do not.

@@ -12,9 +12,10 @@ import (
 // This follows the ESRI Shapefile Technical Description of July 1998, and reads only polygons.
 
 var (
-	shapeMagic   = []byte{0, 0, 0x27, 0x0a}
-	littleEndian = binary.LittleEndian
-	errCutShort  = errors.New("the Shapefile is damaged or cut short")
+	shapeMagic    = []byte{0, 0, 0x27, 0x0a}
+	littleEndian  = binary.LittleEndian
+	errCutShort   = errors.New("the Shapefile is damaged or cut short")
+	errWrongIndex = errors.New("the Shapefile's .shx does not list each of its shapes once, so it may be of an earlier version: export the Shapefile again")
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	indexEntry    = 8  // offset and length
 	recordHeader  = 8  // number and length
 	polygonHeader = 44 // type, box, and the numbers of rings and points
+
+	nullShape = 0 // the type of a record with no geometry
 )
 
 func readShapefile(a *archive, shp []byte, stem string) ([]feature, error) {
@@ -77,12 +80,21 @@ func readShapes(shp, shx []byte) ([][]byte, error) {
 		return nil, errTooManyObjects
 	}
 	var shapes [][]byte
+	listed, end := map[int]bool{}, shapeHeader
 	for entry := range slices.Chunk(shx[shapeHeader:], indexEntry) {
-		shape, err := shapeAt(shp, words(entry))
+		at := words(entry)
+		shape, err := shapeAt(shp, at)
 		if err != nil {
 			return nil, err
 		}
+		if listed[at] && littleEndian.Uint32(shape) != nullShape {
+			return nil, errWrongIndex
+		}
+		listed[at], end = true, max(end, at+recordHeader+len(shape))
 		shapes = append(shapes, shape)
+	}
+	if _, err := shapeAt(shp, end); err == nil { // It was written after the index.
+		return nil, errWrongIndex
 	}
 	return shapes, nil
 }
@@ -138,7 +150,7 @@ func (r shapeRecord) addTo(c *contents, name string) error {
 	case 3, 13, 23:
 		c.lines++
 		return nil
-	case 0:
+	case nullShape:
 		c.blanks++
 		return nil
 	case 1, 11, 21, 8, 18, 28:

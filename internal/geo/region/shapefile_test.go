@@ -45,3 +45,11 @@ func TestAShapeThatWasEditedIsFoundByTheIndex(t *testing.T) {
 	_, err = parse(shxOf(len(shp), second))
 	assert.ErrorIs(t, err, errCutShort)
 }
+
+func TestAnIndexThatPassesOverTheLastShapeIsRefused(t *testing.T) {
+	shp := shpOf(shpOther, shpSquare)
+	for _, shx := range []string{shxOf(shapeHeader), shxOf(shapeHeader, shapeHeader)} {
+		_, err := Parse(zipOf(t, "s.shp", shp, "s.shx", shx, "s.prj", prjNAD83), Options{})
+		assert.ErrorContains(t, err, "does not list each of its shapes once")
+	}
+}

@@ -71,15 +71,18 @@ func (o *object) readLayer(layer string, arcs [][]position) (features []feature,
 		}
 	}
 	for i, member := range members {
-		if member == nil || member.Type == "" && len(member.Arcs) <= len("null") && member.checkMembers() == nil { // a feature with no geometry
+		if member == nil {
 			continue
 		}
 		f, err := member.feature(i + 1)
 		if err != nil {
 			return nil, err
 		}
-		if f.layer, f.geometry = layer, (topoGeometry{member, arcs}); refusal != nil {
+		f.layer, f.geometry = layer, topoGeometry{member, arcs}
+		if refusal != nil {
 			f.geometry = refusal
+		} else if member.Type == "" && len(member.Arcs) <= len("null") && member.checkMembers() == nil {
+			f.geometry = topoGeometry{} // Simplifying leaves this of a polygon that is too small.
 		}
 		features = append(features, f)
 	}

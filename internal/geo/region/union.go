@@ -38,12 +38,12 @@ type polygon struct {
 type overlay struct {
 	work, crossings int
 	flaws           []flaw
+	flats           []flatRing
 	doubt           doubtRule
 }
 
 // unite returns the outline of the polygons' union, with the inside on its left, and says what it repaired.
-func unite(polygons []polygon, doubt doubtRule) (all []ring, repairs []string, err error) {
-	o := overlay{doubt: doubt}
+func (o *overlay) unite(polygons []polygon) (all []ring, repairs []string, err error) {
 	outlines, first := make([][]ring, len(polygons)), 0
 	for i, p := range polygons {
 		if outlines[i], err = o.resolve(p); err != nil {
@@ -64,7 +64,7 @@ func unite(polygons []polygon, doubt doubtRule) (all []ring, repairs []string, e
 		}
 		all = outline(paths, func(winding int) bool { return winding > 0 })
 	}
-	repairs, err = weigh(o.flaws, all, doubt)
+	repairs, err = weigh(o.flaws, all, o.doubt)
 	return all, repairs, err
 }
 

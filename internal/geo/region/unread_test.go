@@ -183,12 +183,13 @@ func TestARingInANotationOfItsOwnIsRefused(t *testing.T) {
 	}
 }
 
-func TestAFullPageThatSaysSoInAnotherLanguageIsRefused(t *testing.T) {
+func TestAPageThatSaysSoInAnotherLanguageIsRefused(t *testing.T) {
 	page := func(n int) string {
 		return `{"hay_mas":true,` + collectionOf(slices.Repeat([]string{featureOf(`{}`, polygonOf(square))}, n)...)[1:]
 	}
-	_, err := Parse([]byte(page(10)), Options{})
-	assert.ErrorContains(t, err, "only part of a download: if it is whole, remove that member")
+	for _, n := range []int{1, 10} {
+		_, err := Parse([]byte(page(n)), Options{})
+		assert.ErrorContains(t, err, "only part of a download: if it is whole, remove that member")
+	}
 	mustParse(t, strings.Replace(page(50), `"hay_mas":true`, `"vintage":2020`, 1))
-	mustParse(t, page(1))
 }

@@ -61,8 +61,8 @@ func groupByName(features []feature, property string) (map[string][]feature, err
 		switch name := f.properties[property]; {
 		case f.wholeLayer:
 			return nil, f.geometry.addTo(new(contents), f.label())
-		case f.oddMember != "": // A border that lacks a page confirms too few, but zones that lack one clear too many.
-			return nil, fmt.Errorf("the file has the unknown member %.40q, which may say that it is only part of a download: if it has every zone, remove that member", f.oddMember)
+		case f.ifZone != nil:
+			return nil, f.ifZone
 		case name == "", f.ambiguous[property]:
 			return nil, fmt.Errorf("%s needs one value of the property %.80q to name its zone: choose another with --name-by", f.label(), property)
 		case len(name) > api.MaxZoneNameBytes, !utf8.ValidString(name):

@@ -100,10 +100,10 @@ func TestZonesThatMayBeOnePageOfSeveralAreRefused(t *testing.T) {
 		_, err := region.ParseZones([]byte("{"+members+","+zonesFile[1:]), region.Options{NameBy: "name"})
 		return err
 	}
-	for _, members := range []string{`"hay_mas":true`, `"pagina":1,"paginas":2`, `"総数":"40"`} {
+	for _, members := range []string{`"hay_mas":true`, `"pagina":1,"paginas":2`, `"総数":"40"`, `"hay_mas":false,"paginas":1`} {
 		assert.ErrorContains(t, parse(members), "part of a download", members)
 	}
-	for _, members := range []string{`"hay_mas":false,"paginas":1`, `"totalFeatures":3,"numberMatched":3,"numberReturned":3`, `"version":2,"name":"2024"`} {
+	for _, members := range []string{`"totalFeatures":3,"numberMatched":3,"numberReturned":3`, `"version":2,"name":"2024"`} {
 		assert.NoError(t, parse(members), members)
 	}
 }

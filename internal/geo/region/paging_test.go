@@ -1,0 +1,66 @@
+package region
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// readAsBoth returns the errors for a collection of one feature and those members, as a border and as zones.
+func readAsBoth(members string) (border, zones error) {
+	file := "{" + members + "," + collectionOf(school(polygonOf(square)))[1:]
+	_, border = Parse([]byte(file), Options{})
+	_, zones = parseZones(file)
+	return border, zones
+}
+
+func TestAPageIsRefusedWhereverAndHoweverItSaysSo(t *testing.T) {
+	for _, members := range []string{
+		`"links":{"self":"https://example.com/z","next":"https://example.com/z?page=2"}`, `"links":{"next":{"href":"x"}}`,
+		`"properties":{"has_more":true,"total_count":2}`, `"metadata":{"pagination":{"next":"x"}}`, `"metadata":{"exceededTransferLimit":true}`,
+		`"nextUri":"zones-2"`, `"cursor":"abc"`, `"source":[{"query":{"total":2}}]`, `"metadata":{"total":{"value":2}}`, `"total":"1,200"`,
+		`"hay_mas":true`, `"hay_mas":1`, `"completo":false`, `"metadata":{"paginas":2}`, `"総数":"2000"`, `"count":1,"limit":1`,
+		`"links":{"siguiente":{"href":"https://example.com/z"}}`, `"properties":{"suite":"c2Vjb25k"}`,
+		`"metadata":` + strings.Repeat(`{"source":`, 20) + `{"next":"x"}` + strings.Repeat("}", 20),
+	} {
+		border, zones := readAsBoth(members)
+		assert.ErrorContains(t, border, "only part of a download", members)
+		assert.ErrorContains(t, zones, "only part of a download", members)
+	}
+	_, err := Parse([]byte(`{"type":"Topology","has_more":true,"arcs":[`+square+`],"objects":{"a":{"type":"Polygon","arcs":[[0]]}}}`), Options{})
+	assert.ErrorContains(t, err, "only part of a download")
+}
+
+func TestOnlyABorderMayHaveUnknownWords(t *testing.T) {
+	for _, members := range []string{`"aviso":"resultado parcial"`, `"metadata":{"stand":"May 2020"}`, `"total":1,"page":1,"per_page":50`} {
+		border, zones := readAsBoth(members)
+		assert.NoError(t, border, members)
+		assert.ErrorContains(t, zones, "only part of a download", members)
+	}
+}
+
+func TestWhatServersSayOfAWholeAnswerIsUnderstood(t *testing.T) {
+	for server, members := range map[string]string{
+		"GDAL":      `"name":"zones","crs":{"type":"name","properties":{"name":"urn:ogc:def:crs:OGC:1.3:CRS84"}},"xy_coordinate_resolution":1e-7,"bbox":[0,0,10,10]`,
+		"GeoServer": `"totalFeatures":1,"numberMatched":1,"numberReturned":1,"timeStamp":"2020-01-02T03:04:05.678Z"`,
+		"OGC API":   `"numberMatched":1,"links":[{"rel":"self","type":"application/geo+json","title":"This","href":"https://example.com/?f=json","hreflang":"en"}]`,
+		"ArcGIS":    `"properties":{"exceededTransferLimit":false}`,
+		"Overpass":  `"generator":"overpass-turbo","copyright":"ODbL","timestamp":"2020-01-02T03:04:05Z"`,
+		"Nominatim": `"geocoding":{"version":"0.1.0","attribution":"OSM","licence":"ODbL","query":"Denver"}`,
+		"USGS":      `"metadata":{"generated":1577934245000,"url":"https://example.com/","title":"All","status":200,"api":"1.10.3","count":1}`,
+		"uMap":      `"_umap_options":{"displayOnLoad":true,"browsable":true,"id":7}`,
+		"JSON-LD":   `"@context":["https://example.com/c",{"@version":"1.1","next":"hydra:next"}],"updated":"2020-01-02T03:04:05+00:00"`,
+		"JSON:API":  `"links":{"self":"https://example.com/","next":null},"properties":[]`,
+	} {
+		border, zones := readAsBoth(members)
+		assert.NoError(t, border, server)
+		assert.NoError(t, zones, server)
+	}
+}
+
+func TestTheValuesBesideTheFeaturesAreLimited(t *testing.T) {
+	file := `{"type":"FeatureCollection","keywords":[` + strings.Repeat(`"",`, maxFacts) + `""]}`
+	_, err := Parse([]byte(file), Options{})
+	assert.ErrorContains(t, err, "values beside its features")
+}
