@@ -130,3 +130,24 @@ func TestKnownNoRevisionIsUsedAgainAfterARollbackDuringAnUpgrade(t *testing.T) {
 		knowntest.Fails(t, "revisions-used-again", func(t require.TestingT) { require.Greater(t, later, givenUp) })
 	})
 }
+
+func TestKnownALedgerThatAnEarlierReleaseRestoredIsUpgradedWithoutItsArchive(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := shipper{ledgertest.NewAt(t, 1, version.V1), t, new(packtest.Archive)}.start()
+		s.save("ann")
+		n, tape := s.Nodes[0], backUp(t, s.Cluster)
+		n.Archive = nil // Like an earlier release, it then records no reading of the archive's list.
+		n.Wipe()
+		_, err := restore(t, tape, n)
+		require.NoError(t, err)
+		n.Start()
+		s.AwaitReady()
+		s.save("bob")
+		n.Stop()
+		n.Archive = s.archive
+		s.archive.Fault.Store(new(archiveIsDown))
+		n.Start()
+		_, err = s.NewClient(identity.Coordinator).Head(within(t, 2*mostLost), "north")
+		knowntest.Fails(t, "old-restore-needs-bucket", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -136,25 +138,34 @@ func TestTheBackupGoesOnAtOnceAfterARestartOfAll(t *testing.T) {
 }
 
 func TestTheBackupGoesOnAtOnceThoughAnErasureCameJustBeforeTheRestart(t *testing.T) {
-	for name, fault := range map[string]*func(context.Context) error{"the archive answers": nil, "it is down at first": new(archiveIsDown)} {
+	for name, leadMoves := range map[string]bool{"the first leader stays": false, "the lead moves before the archive answers": true} {
 		simtest.Run(t, name, func(t *testing.T) {
-			s := startShipping(t, 1)
+			s := startShipping(t, 3)
 			s.save(forgotten)
 			time.Sleep(mostLost / 2)
 			remove(t, s.Client(), forgotten)
-			s.Nodes[0].Kill()
-			time.Sleep(mostLost) // The cut for that erasure is now due.
-			s.Nodes[0].ScrubEvery = time.Minute
-			s.archive.Fault.Store(fault)
-			s.Nodes[0].Start()
-			time.Sleep(mostLost)
-			s.archive.Fault.Store(nil)
-			s.AwaitReady()
+			ledgertest.PowerCut(100, s.Nodes...)
+			time.Sleep(mostLost / 2) // The cut for that erasure is now due.
+			if leadMoves {
+				s.archive.Fault.Store(new(archiveIsDown))
+			}
+			for _, n := range s.Nodes {
+				n.ScrubEvery = time.Minute
+				n.Start()
+			}
+			if leadMoves {
+				time.Sleep(mostLost / 2)
+				s.Leader().Stop()
+				s.archive.Fault.Store(nil)
+			}
 			time.Sleep(mostLost / 2)
 			last := s.save("ann")
-			time.Sleep(3 * time.Second)
+			time.Sleep(4 * time.Second)
 			require.Equal(t, last.Seq, s.backedUp())
-			require.Positive(t, s.member().Packed)
+			require.True(t, slices.ContainsFunc(s.Nodes, func(n *ledgertest.Node) bool {
+				snap, err := store.ReadSnapshot(n.Disk, ledgertest.Dir)
+				return err == nil && snap.Index > 0
+			}), "the erasure is packed all the same")
 		})
 	}
 }

@@ -8,7 +8,7 @@
 so a ledger that still runs voids its clone's. It needs cluster version 3, and those 30 s are shipped twice. During an upgrade the pause stays, since 0.6.0 would take early pieces for rows and sweep them away.
 
 **Fixed after an erasure.** An erasure or expiry in the last seconds before the stop had the new epoch's first entries packed before they were shipped. That gap lasted until a base could be put.
-The leader that begins an epoch now makes no such pack until 4 s after its comparison with the backup. Its disk is purged that much later, and not while it serves nobody.
-A follower still packs at once, so the gap can return if the lead moves in those seconds.
+No replica now makes such a pack until 4 s after its start, and after the epoch's comparison with the backup. Disks are purged that much later, and not while the ledger waits for that comparison.
+A first fix held back only the leader, and left the gap to a follower that took over.
 
 **Tests.** `TestTheBackupGoesOnAtOnceAfterARestartOfAll`, `TestTheBackupGoesOnAtOnceThoughAnErasureCameJustBeforeTheRestart` and `TestARunningLedgerVoidsWhatItsCloneShipsEarly`. `TestKnownALossOfEveryReplicaLosesNoReturnedVerdict`, `TestKnownTheBackupGoesOnAtOnceAfterARestartDuringAnUpgrade` and `TestKnownARestoredLedgerIsBackedUpBeforeItTakesTheArchive` show the rest.

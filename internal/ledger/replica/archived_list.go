@@ -55,7 +55,7 @@ func (e *engine) archivedListLoop() {
 		err := e.readArchivedListOnce(store.WholePackTimeout)
 		if status := e.currentStatus(); err != nil || !status.Leader {
 			e.noteUnsettled(err)
-		} else if e.repaid.Load() && archivedLists.On(e.store.Applied().Version) && e.compared() {
+		} else if e.repaid.Load() && e.compared() {
 			err = e.keepArchivedList(&archiver, status.Term)
 			e.noteUnsettled(archiver.Unsettled)
 		}
@@ -103,6 +103,9 @@ func (e *engine) keepArchivedList(archiver *store.ListArchiver, term uint64) err
 	read := entry.History(e.listReadIn.Load())
 	// It is tried again, and only spares a later start the wait.
 	_ = e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.ListRead, r.Restore = read, store.RestoreRecord{} })
+	if !archivedLists.On(e.store.Applied().Version) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(e.ctx, listTimeout)
 	defer cancel()
 	rev := e.store.Applied().Rev

@@ -43,6 +43,9 @@ type shipment struct {
 	// asOf is the time up to which the backup was last seen to be whole, or at which the replica last followed.
 	// It is not the ledger's time, which steps at an epoch.
 	asOf atomic.Pointer[time.Time]
+	// comparedAt is when awaitsEarlyPieces first saw that the epoch had passed its comparison with the backup.
+	epoch      uint64
+	comparedAt time.Time
 }
 
 // ships reports whether this replica answers for a backup whenever it leads.
@@ -144,18 +147,19 @@ func (e *engine) mayShipEarly() bool {
 	return err == nil && record.ComparedIn == applied.Epoch && e.store.Original() && earlyPieces.On(applied.Version)
 }
 
-// awaitsEarlyPieces reports whether this leader has begun an epoch, and has yet to have the time to ship its first entries.
-// A removal from before the restart would have them packed at once. That would leave a gap until a base may be put, 30 s later.
+// awaitsEarlyPieces reports whether the epoch has yet to have the time to ship its first entries. A removal from before a restart
+// would have them packed at once, which leaves a gap until a base may be put, 30 s later. A follower waits too, since it may come to lead.
+// It is for the goroutine that packs.
 func (e *engine) awaitsEarlyPieces() bool {
 	applied := e.store.Applied()
-	if applied.Epoch == 0 || e.witnessing.proposed.Load() != applied.Epoch || !e.currentStatus().Leader || !e.hasWitness() || !earlyPieces.On(applied.Version) {
+	if !e.hasWitness() || !earlyPieces.On(applied.Version) {
 		return false
 	}
-	if !e.compared() {
-		return true
+	if !e.compared() || e.shipment.epoch != applied.Epoch {
+		e.shipment.epoch = applied.Epoch
+		e.shipment.comparedAt = time.Now()
 	}
-	comparedAt := e.witnessing.comparedAt.Load()
-	return comparedAt != nil && time.Since(*comparedAt) < earlyPiecesWithin
+	return time.Since(e.shipment.comparedAt) < earlyPiecesWithin
 }
 
 func unlessEnded(ctx context.Context, err error) error {

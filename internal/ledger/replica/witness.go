@@ -41,8 +41,6 @@ type witnessing struct {
 	proposed, overdue atomic.Uint64
 	// excused is one whose comparison has yet to be recorded, and cleared one that needs no more.
 	excused, cleared atomic.Uint64
-	// comparedAt is when this replica last excused one.
-	comparedAt atomic.Pointer[time.Time]
 }
 
 func (e *engine) witnessed() bool {
@@ -144,9 +142,6 @@ func (e *engine) compareWithBackup() error {
 		if err := e.compareWithList(claim, stopped); err != nil {
 			return err
 		}
-	}
-	if e.witnessing.excused.Load() != epoch {
-		e.witnessing.comparedAt.Store(new(time.Now()))
 	}
 	e.witnessing.excused.Store(epoch) // The record may have to wait, as on full disks.
 	return e.changeArchiveRecord(func(r *store.ArchiveRecord) {
