@@ -7,9 +7,11 @@
 **Cause.** Signs of paging were looked for in a list of places, and descriptions were passed over whole.
 
 **Fix.** Every value that a collection has beside its features, at any depth, must be understood: a known label, or a count or link that shows the file to be whole. Zones are refused for any other.
-A border may also have plain words, or anything beside a total that matches. The guess from round numbers of features is gone. A flag that is false is refused too, since `completo` and `hay_mas` cannot be told apart.
+A border may also have plain words, or numbers and links beside a total that matches. The guess from round numbers of features is gone. A flag that is false is refused too, since `completo` and `hay_mas` cannot be told apart.
 
 **Cost.** A whole file with a flag, number or link under an unknown name is refused until that is removed. The message names it. A file may have 20,000 such values.
+
+**A bug of the fix,** found by its author. Any `total` that matched excused a link to the next page, though it may count one page. Only the totals of WFS and OGC API do now, and none excuses an unknown flag that is true.
 
 **What is left.** A file that says so only in a sentence under a label such as `description` is taken for whole, and so is a border that says so in plain words under any name. No rule can tell that from a description.
 The rule does not reach a ring in a private notation within a feature: properties may hold any text, and refusing unknown ones would refuse every published file. Both show in `internal/geo/region/known_test.go`.

@@ -1,6 +1,6 @@
 # An old index hid a Shapefile's last shapes
 
-**Found by** a developer (a model), among 26 variants of a Shapefile, following a tester's lead. Those that GDAL wrote were all read rightly or refused.
+**Found by** a developer (a model), among 27 variants of a Shapefile, following a tester's lead. Those that GDAL wrote were all read rightly or refused.
 
 **How it showed.** With a `.shx` from before a shape was added, and a `.dbf` as old or none, that shape was dropped with no word. An index that listed one shape twice gave it to two rows.
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -22,6 +23,9 @@ type crs struct {
 // likeWGS84 matches WGS 84, and the datums of North America, Europe, Australia, Brazil,
 // New Zealand and Japan that are within a few metres of it.
 var likeWGS84 = regexp.MustCompile(`(?i)(^|[:/#])(CRS:?8[34]h?|WGS ?84|4326|4979|4269|4617|6318|4258|4283|7844|4674|4167|4612|6668)$`)
+
+// proj4LikeWGS84 is likeWGS84 for a PROJ string, which mapshaper puts in a topology's metadata.
+var proj4LikeWGS84 = regexp.MustCompile(`^\s*\+proj=(longlat|latlong)(\s+\+(datum=(WGS84|NAD83)|ellps=(WGS84|GRS80)|towgs84=[0.,]+|no_defs|type=crs))*\s*$`)
 
 // otherCRSMembers are where other dialects of GeoJSON name it, in lower case.
 var otherCRSMembers = []string{"crs", "srid", "srs", "srsname", "spatialreference", "coordrefsys"}
@@ -40,6 +44,15 @@ func (o *object) checkCRS() error {
 		if value := others[member]; slices.Contains(otherCRSMembers, strings.ToLower(member)) && value.Kind() != 'n' && !namesWGS84(value) {
 			return refusal(member, string(value))
 		}
+	}
+	var metadata struct {
+		Proj4 string `json:"proj4"`
+	}
+	if text := others["metadata"]; text.Kind() == '{' {
+		_ = json.Unmarshal(text, &metadata, lenient) // One of another shape names no system.
+	}
+	if metadata.Proj4 != "" && !proj4LikeWGS84.MatchString(metadata.Proj4) {
+		return refusal("metadata.proj4", metadata.Proj4)
 	}
 	return nil
 }

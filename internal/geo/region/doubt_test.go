@@ -129,3 +129,16 @@ func TestArcsThatDoNotMeetAreRefused(t *testing.T) {
 	_, err := Parse([]byte(ringOf("0,2")), Options{})
 	assert.ErrorContains(t, err, "arc 2 does not begin where")
 }
+
+func TestTheCoordinateSystemThatMapshaperWritesIsRead(t *testing.T) {
+	in := func(system string) string {
+		return `{"type":"Topology","metadata":{"proj4":"` + system + `"},"arcs":[` + square + `],"objects":{"a":{"type":"Polygon","arcs":[[0]]}}}`
+	}
+	for _, system := range []string{"+proj=longlat +datum=WGS84", "+proj=longlat +datum=NAD83 +no_defs", "+proj=longlat +ellps=GRS80 +towgs84=0,0,0,0,0,0,0"} {
+		mustParse(t, in(system))
+	}
+	for _, system := range []string{"+proj=longlat +datum=NAD27", "+proj=merc +datum=WGS84", "+proj=longlat +ellps=GRS80 +towgs84=-199,74,246", "+proj=longlat +datum=WGS84 +pm=paris"} {
+		_, err := Parse([]byte(in(system)), Options{})
+		assert.ErrorContains(t, err, "on WGS 84 are needed", system)
+	}
+}

@@ -43,7 +43,7 @@ var (
 		`|bbox|bounds|boundingbox|center|centre|centroid|style|tippecanoe|featureschema|assets|columns|umapoptions|storage|visible)$`)
 	// labels, with descriptive, are the names of text and numbers that say what the data is, and who made it when.
 	labels = regexp.MustCompile(`^(properties|meta|self|rel|type|hreflang|email|owner|publisher|creator|provider|organi[sz]ation|credits?|` +
-		`copyright.*|notes?|comments?|language|lang|encoding|units?|scale|[xyz]+coordinateresolution|epsg|(file|layer|dataset)name|` +
+		`copyright.*|notes?|comments?|language|lang|encoding|units?|scale|[xyz]+coordinateresolution|epsg|proj|(file|layer|dataset)name|` +
 		`country|state|county|region|(total)?area|(schema|format|api|stac)?version|api|(object|layer|f)?id|` +
 		`year|vintage|date|(last)?(created|updated|modified|generated|published|exported)(at|on|date)?)$`)
 )
@@ -92,14 +92,14 @@ type paging struct {
 	more string
 	// link is to another page, which some servers give even if that would be empty.
 	link string
-	// unknown is not understood, and unknownSign is also more than a few words.
-	unknown, unknownSign string
-	// counted says that a count of all pages is the number of features.
-	counted bool
+	// unknown is not understood. unknownSign is also no plain words, and unknownFlag is true.
+	unknown, unknownSign, unknownFlag string
+	// counted says that a total is the number of features, and matched that WFS or OGC API defines it as one of all pages.
+	counted, matched bool
 }
 
 // checkWhole refuses a collection that may have only some of a download's features. A border that lacks a page confirms too
-// few, but zones that lack one clear too many. So only a border may have unknown words, or any unknown fact beside a count
+// few, but zones that lack one clear too many. So only a border may have unknown words, or unknown numbers and links beside a total
 // that shows it to be whole. The error that zones would get is returned as ifZones. facts counts those of the whole file.
 func (o *object) checkWhole(facts *int) (ifZones, err error) {
 	p := paging{features: len(o.Features) + len(o.Geometries)}
@@ -116,7 +116,7 @@ func (o *object) checkWhole(facts *int) (ifZones, err error) {
 	if *facts > maxFacts {
 		return nil, fmt.Errorf("the file is over the limit of %d values beside its features: save the features alone", maxFacts)
 	}
-	if !p.counted {
+	if !p.matched {
 		keepFirst(&p.more, p.link)
 	}
 	if sign := p.more; sign != "" {
@@ -124,6 +124,8 @@ func (o *object) checkWhole(facts *int) (ifZones, err error) {
 	}
 	const doubt = "the file has the unknown member %s, which may say that it is only part of a download: if it is whole, remove that member"
 	switch {
+	case p.unknownFlag != "":
+		return nil, fmt.Errorf(doubt, p.unknownFlag)
 	case p.unknownSign != "" && !p.counted:
 		return nil, fmt.Errorf(doubt, p.unknownSign)
 	case p.unknown != "":
@@ -151,7 +153,7 @@ func (p *paging) add(f fact) {
 		if text != "false" && text != "0" {
 			keepFirst(&p.more, f.String())
 		}
-	case name == "rel" && otherPage.MatchString(wordsOf(text)):
+	case (name == "rel" || f.names[0] == "links") && otherPage.MatchString(wordsOf(text)):
 		keepFirst(&p.link, fmt.Sprintf("link to a %.40s page", text))
 	case name == "remark" && strings.Contains(text, "error"): // Overpass
 		keepFirst(&p.more, fmt.Sprintf("%s of %.80q", f, text))
@@ -159,11 +161,16 @@ func (p *paging) add(f fact) {
 		keepFirst(&p.more, fmt.Sprintf("%s of %v, with %d features,", f, count, p.features))
 	case isCount && pageTotal.MatchString(name):
 	case isCount && itemTotal.MatchString(name):
-		p.counted = p.counted || count == float64(p.features) && grandTotal.MatchString(name)
+		if count == float64(p.features) && grandTotal.MatchString(name) {
+			p.counted = true
+			p.matched = p.matched || name == "numbermatched" || name == "totalfeatures"
+		}
 	case name == "status" && (text == "200" || strings.EqualFold(text, "ok")):
 	case !f.isLabel():
 		keepFirst(&p.unknown, f.String())
-		if !f.isWords() {
+		if text == "true" {
+			keepFirst(&p.unknownFlag, f.String())
+		} else if !f.isWords() {
 			keepFirst(&p.unknownSign, f.String())
 		}
 	}

@@ -22,6 +22,7 @@ func TestAPageIsRefusedWhereverAndHoweverItSaysSo(t *testing.T) {
 		`"nextUri":"zones-2"`, `"cursor":"abc"`, `"source":[{"query":{"total":2}}]`, `"metadata":{"total":{"value":2}}`, `"total":"1,200"`,
 		`"hay_mas":true`, `"hay_mas":1`, `"completo":false`, `"metadata":{"paginas":2}`, `"総数":"2000"`, `"count":1,"limit":1`,
 		`"links":{"siguiente":{"href":"https://example.com/z"}}`, `"properties":{"suite":"c2Vjb25k"}`,
+		`"total":1,"links":[{"rel":"next"}]`, `"total":1,"hay_mas":true`, `"links":[{"name":"next","href":"x"}]`,
 		`"metadata":` + strings.Repeat(`{"source":`, 20) + `{"next":"x"}` + strings.Repeat("}", 20),
 	} {
 		border, zones := readAsBoth(members)
