@@ -231,3 +231,27 @@ func TestARestoreKeepsAppliedVerdictsUnlessEveryCoordinatorsMarksDisownThem(t *t
 		})
 	}
 }
+
+func TestABackupLacksNothingOfAnArchiveWhoseLastVerdictIsFromBeforeAForce(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		s.save("ann")
+		time.Sleep(mostLost / 2)
+		earlier := backUp(t, s.Cluster)
+		ledgertest.PowerCut(100, s.Nodes...)
+		force(t, s.Cluster, s.Nodes[0], s.Nodes[1])
+		s.takeArchive(awaitArchiveProblem(t, s.Cluster, "take-archive"))
+		time.Sleep(mostLost / 2)
+		hasMore := func(tape vfs.FS) bool {
+			short, err := backup.ShortfallOf(t.Context(), tape, "/backup", s.archive, nil)
+			require.NoError(t, err)
+			return short.ArchiveHasMore
+		}
+		forced := backUp(t, s.Cluster)
+		require.False(t, hasMore(forced))
+		require.True(t, hasMore(earlier), "it is of the history that was replaced")
+		s.save("bob")
+		time.Sleep(mostLost / 2)
+		require.True(t, hasMore(forced))
+	})
+}

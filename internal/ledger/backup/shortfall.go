@@ -48,11 +48,13 @@ func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archiv
 	if err != nil {
 		return short, err
 	}
-	hasEnd := end.Index == 0 || end.Index <= snap.Index && entry.HistoryOf(snap.Term(end.Index)) == end.History
+	// After a force, the end can be an entry of the history before. A later entry of the archive's history then stands for it.
+	inHistory := func(index uint64) bool { return entry.HistoryOf(snap.Term(index)) == end.History }
+	hasEnd := end.Index == 0 || end.Index <= snap.Index && (inHistory(end.Index) || inHistory(snap.Index))
 	parted := end.Mark.Index != 0 && end.Mark.Index <= snap.Index && end.PartedFrom(snap.Term(end.Mark.Index))
 	if _, err := m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
 		parted = parted || end.PartedAt(e)
-		hasEnd = hasEnd || e.GetIndex() == end.Index && position(e).History() == end.History
+		hasEnd = hasEnd || e.GetIndex() >= end.Index && position(e).History() == end.History
 		made, err := removalsIn(e)
 		removals = append(removals, made...)
 		return err
