@@ -114,6 +114,25 @@ func TestARestoreSetsAsideWhatAProofGaveUp(t *testing.T) {
 	}
 }
 
+// The folder has the verdict that was given up, and the survivor has restarted and so has applied less.
+func TestABackupThatIsAheadInItsSurvivorsOwnTermTakesItsDoubt(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+		leader, followers := cluster.Roles()
+		direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
+		time.Sleep(50 * time.Millisecond) // to fall between two check-ins
+		save(t, direct, proposal(coordinator, "north", "bob"))
+		direct.Close()
+		tape := backUp(t, cluster)
+		goOnWithoutTheLeader(t, coordinator, leader, followers)
+		ledgertest.PowerCut(0, followers...)
+		leader.Start()
+		time.Sleep(3 * time.Second)
+		_, restored := restoreSurvivor(t, cluster, tape, leader)
+		require.Equal(t, 1, restored.SetAside)
+	})
+}
+
 func TestAForceDoesNotSignWhatAProofGaveUp(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		m := missProof(t)

@@ -1,13 +1,17 @@
 # A survivor's doubt made a restore set aside all later verdicts
 
-**Found by** a developer (a model), by reading [an earlier fix](given-up-verdict-restored.md), and confirmed in a test. No release had it.
+**Found by** a developer (a model), by reading [an earlier fix](given-up-verdict-restored.md), and by an independent tester (a model) on a cluster. No release had it.
 
 **How it showed.** A backup's folder had verdicts from after a proof. It was also brought up to date, before or afterwards, from the old leader that had missed the proof. A restore set aside every verdict since that proof.
 
 **Cause.** The manifest's `doubted_after` is about the end of one survivor's log. It was written into a backup that went past that end, and stayed when the backup grew without a leader.
 
-**Fix.** A backup that is ahead of every survivor takes no doubt from them, and one that grows drops the doubt that it had.
+**Fix.** A backup whose terms leap after the doubted index takes no doubt, and one that grows past such a leap drops the doubt that it had.
+
+**Wrong guess.** The first fix went by length. A tester (a model) showed that a folder can be ahead of a restarted survivor with just the verdicts that were given up, which were then signed.
+
+**The longest log was not the best.** That tester also ran a survivor that had missed the proof beside one that had followed it. `backup` read the first, whose log was longer, and lacked returned verdicts. It now leaves the first out. That needs a running coordinator, whose marks raise the doubt.
 
 **Cost.** None.
 
-**Test.** `TestABackupThatGoesPastAProofDoubtsNothing`.
+**Tests.** `TestABackupThatGoesPastAProofDoubtsNothing`, `TestABackupThatIsAheadInItsSurvivorsOwnTermTakesItsDoubt` and `TestASurvivorThatMissedAProofIsNotReadBesideOneThatFollowedIt`.

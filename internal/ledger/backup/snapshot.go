@@ -59,8 +59,8 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 		if snap.Start, err = t.log.Restart(); err != nil {
 			return err
 		}
+		t.dropDoubtAt(snap.Last().Term)
 		t.last, t.unchecked = snap.Last(), nil
-		t.manifest.DoubtedAfter = 0 // That was about an earlier end.
 	}
 	// The manifest goes first, to name the cluster and the version.
 	if err := t.writeManifest(); err != nil {

@@ -155,8 +155,6 @@ type taker struct {
 	packed map[string]uint64
 	// unheard has the coordinators that each had not heard.
 	unheard map[string][]string
-	// ahead says that the backup goes past every source, whose doubts are then not about its end.
-	ahead bool
 	// unchecked is the backup's last entry, until the ledger has shown that it has the same.
 	unchecked *raftpb.Entry
 	// uncheckedSnapshot is set instead if the backup ends with its snapshot.
@@ -198,6 +196,9 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	if i := slices.IndexFunc(members, func(m ledger.Member) bool { return m.Name == status.Leader }); t.Complete && i >= 0 {
 		leads := members[i].History
 		members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.History != leads })
+	}
+	if !t.Complete {
+		members = withoutOvertaken(members)
 	}
 	if len(members) == 0 {
 		members = status.Members
@@ -303,7 +304,6 @@ func (t *taker) fetch(whole context.Context) error {
 			if t.front.History.Replaces(t.last.History()) {
 				return errAnotherLedger
 			}
-			t.ahead = true
 			return nil
 		}
 		time.Sleep(lagPause)
@@ -349,8 +349,8 @@ func (t *taker) add(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	t.dropDoubtAt(e.GetTerm())
 	t.reached(e, places[0])
-	t.manifest.DoubtedAfter = 0 // That was about an earlier end.
 	t.AddedBytes += uint64(len(e.GetData()))
 	return nil
 }

@@ -94,7 +94,9 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 	}
 	if t.Complete {
 		t.manifest.DoubtedAfter = 0
-	} else if t.front.DoubtedAfter > 0 && !t.ahead {
+	} else if doubted, err := t.sharesDoubt(ctx, t.front.DoubtedAfter); err != nil {
+		return err
+	} else if doubted {
 		// A coordinator that is not heard may have returned the entries that the others' marks leave in doubt.
 		if t.manifest.Unheard = t.front.Unheard; len(t.front.Unheard) == 0 {
 			t.manifest.DoubtedAfter = t.front.DoubtedAfter

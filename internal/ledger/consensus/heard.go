@@ -39,8 +39,11 @@ type missedProof struct {
 	offers map[string]entry.Promise
 }
 
+// ProofLeap is a step between two terms that only a proof, a force or a restore makes.
+const ProofLeap = ticketStride / 2
+
 func (n *Node) followsProof(at entry.Position) bool {
-	return at.History() == n.last.History() && at.Term >= n.last.Term+ticketStride/2
+	return at.History() == n.last.History() && at.Term >= n.last.Term+ProofLeap
 }
 
 func (n *Node) weighAgainstProof(own []entry.Mark) {
