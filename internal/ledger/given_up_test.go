@@ -39,6 +39,10 @@ func TestNoRevisionOfALogThatIsGivenUpIsUsedAgain(t *testing.T) {
 	} {
 		simtest.Run(t, name, func(t *testing.T) {
 			s := startListing(t)
+			require.NoError(t, catalog.New(s.Client()).Update(patient(t), func(tx *catalog.Tx) error {
+				catalog.Tenants.Put(tx, "north", catalog.Tenant{RetentionDays: 1})
+				return nil
+			}))
 			kept := changeOften(t, s.Client(), 1)
 			putBack := copyMachines(s.Nodes...)
 			begin(s)
@@ -56,6 +60,8 @@ func TestNoRevisionOfALogThatIsGivenUpIsUsedAgain(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, copied.RecoveredSince(kept), "a token from then may have been used or withdrawn")
 			require.False(t, copied.RecoveredSince(later))
+			graceFrom := time.UnixMicro(int64(catalog.Tenants.Revision(copied.Snapshot())))
+			require.WithinDuration(t, time.Now(), graceFrom, time.Minute, "a period that is back has its day of grace")
 			changes, err := c.Changes(patient(t), givenUp, 0)
 			require.NoError(t, err)
 			require.True(t, changes.Full, "a copy of the catalog from that log must be made anew")

@@ -151,3 +151,25 @@ func TestKnownALedgerThatAnEarlierReleaseRestoredIsUpgradedWithoutItsArchive(t *
 		knowntest.Fails(t, "old-restore-needs-bucket", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
+
+func TestKnownTheBackupGoesOnAtOnceAfterARestartBeforeItsFirstBase(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		tape, _ := s.fetch()
+		s.Nodes[0].Archive = filtered{s.archive, func(name string, size int64) (int64, error) {
+			if strings.HasSuffix(name, "-snapshot") {
+				return 0, errors.New("the base is slow")
+			}
+			return size, nil
+		}}
+		s.takeArchive(s.restoreFrom(tape))
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Minute
+		s.restartWith(s.archive)
+		last := s.save("ann")
+		time.Sleep(mostLost)
+		backedUp := s.backedUp()
+		knowntest.Fails(t, "restart-before-a-new-base", func(t require.TestingT) { require.Equal(t, last.Seq, backedUp) })
+	})
+}

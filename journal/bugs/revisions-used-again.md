@@ -17,6 +17,6 @@ Whatever ends at a recovery ends there too, and a copy of the catalog from befor
 
 **Cost.** Join tokens from before the command must be made again, also after `--from-clone`.
 
-**What is left.** It needs cluster version 3, as `TestKnownNoRevisionIsUsedAgainAfterARollbackDuringAnUpgrade` shows. A retention period that was lengthened in the given-up log is not taken: the command names that change, to be repeated.
+**What is left.** It needs cluster version 3, as `TestKnownNoRevisionIsUsedAgainAfterARollbackDuringAnUpgrade` shows. A retention period that was lengthened in the given-up log is not taken: the command names that change, to be repeated. The jump gives the earlier period a day of grace, as a restore does.
 
 **Test.** `TestNoRevisionOfALogThatIsGivenUpIsUsedAgain`.
