@@ -13,6 +13,9 @@ A border may also have plain words, or numbers and links beside a total that mat
 
 **A bug of the fix,** found by its author. Any `total` that matched excused a link to the next page, though it may count one page. Only the totals of WFS and OGC API do now, and none excuses an unknown flag that is true.
 
+**Bugs of the fix,** found by a tester (a model). A link with any `rel` but `next` or `prev` passed, and so did those beside a `numberMatched`, which one server gives for the page alone. Zones now take only relations that lead to no page.
+It also refused 34 of that tester's 54 whole collections, which were chosen to be hard. The members of standards and of common tools among those are now known. The rest, such as a geocoder's `limit`, cannot be told from paging.
+
 **What is left.** A file that says so only in a sentence under a label such as `description` is taken for whole, and so is a border that says so in plain words under any name. No rule can tell that from a description.
 The rule does not reach a ring in a private notation within a feature: properties may hold any text, and refusing unknown ones would refuse every published file. Both show in `internal/geo/region/known_test.go`.
 

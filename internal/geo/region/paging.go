@@ -40,12 +40,16 @@ var (
 
 	// settings are the members whose insides belong to a standard or a map editor, and say nothing of pages.
 	settings = regexp.MustCompile(`^(` + strings.Join(otherCRSMembers, "|") +
-		`|bbox|bounds|boundingbox|center|centre|centroid|style|tippecanoe|featureschema|assets|columns|umapoptions|storage|visible)$`)
+		`|bbox|bounds|boundingbox|center|centre|centroid|style|tippecanoe|featureschema|assets|columns|umapoptions|storage|visible|` +
+		`zoom|rank|displayonload|browsable|incaption|simplified|has[zm]|geometrydimension|templated|system(assetsize|index|timestart|timeend))$`)
 	// labels, with descriptive, are the names of text and numbers that say what the data is, and who made it when.
-	labels = regexp.MustCompile(`^(properties|meta|self|rel|type|hreflang|email|owner|publisher|creator|provider|organi[sz]ation|credits?|` +
+	labels = regexp.MustCompile(`^(properties|meta|self|type|hreflang|method|profile|length|contact|email|owner|publisher|creator|provider|organi[sz]ation|credits?|` +
 		`copyright.*|notes?|comments?|language|lang|encoding|units?|scale|[xyz]+coordinateresolution|epsg|proj|(file|layer|dataset)name|` +
-		`country|state|county|region|(total)?area|(schema|format|api|stac)?version|api|(object|layer|f)?id|` +
-		`year|vintage|date|(last)?(created|updated|modified|generated|published|exported)(at|on|date)?)$`)
+		`(source|licen[cs]e)url|kind|fips|geoid|country|state|county|region|(total)?area|(schema|format|api|stac)?version|api|(object|layer|f)?id|` +
+		`year|vintage|date|(last)?(created|updated|modified|generated|published|exported|fetched|retrieved|snapshot)(at|on|date|by)?)$`)
+	// relations are those of links that lead to no other page.
+	relations = regexp.MustCompile(`^(self|alternate|canonical|collection|root|parent|up|item|describedby|license|enclosure|profile|type|about|via|service(desc|doc))$`)
+	wgs84     = regexp.MustCompile(`(?i)^(wgs[ _]?(19)?84|epsg:4326|(ogc:)?crs84)$`)
 )
 
 // The limits on the work for facts. No usual name is deeper or longer.
@@ -116,11 +120,13 @@ func (o *object) checkWhole(facts *int) (ifZones, err error) {
 	if *facts > maxFacts {
 		return nil, fmt.Errorf("the file is over the limit of %d values beside its features: save the features alone", maxFacts)
 	}
-	if !p.matched {
+	if p.matched { // Some servers count only the page there.
+		keepFirst(&p.unknown, p.link)
+	} else {
 		keepFirst(&p.more, p.link)
 	}
 	if sign := p.more; sign != "" {
-		return nil, fmt.Errorf("the file is only part of a download, as its %s shows: fetch the rest, as ogr2ogr does from the server's URL, or ask for fewer features", sign)
+		return nil, fmt.Errorf("the file is only part of a download, as its %s shows: fetch the rest, as ogr2ogr does from the server's URL, or ask for fewer features. If it is whole, remove that member", sign)
 	}
 	const doubt = "the file has the unknown member %s, which may say that it is only part of a download: if it is whole, remove that member"
 	switch {
@@ -154,7 +160,11 @@ func (p *paging) add(f fact) {
 			keepFirst(&p.more, f.String())
 		}
 	case (name == "rel" || f.names[0] == "links") && otherPage.MatchString(wordsOf(text)):
-		keepFirst(&p.link, fmt.Sprintf("link to a %.40s page", text))
+		keepFirst(&p.link, fmt.Sprintf("%s of %.40q", f, text))
+	case name == "rel" && !relations.MatchString(wordsOf(text)):
+		keepFirst(&p.unknown, fmt.Sprintf("%s of %.60q", f, text))
+		keepFirst(&p.unknownSign, fmt.Sprintf("%s of %.60q", f, text))
+	case name == "rel", wgs84.MatchString(text):
 	case name == "remark" && strings.Contains(text, "error"): // Overpass
 		keepFirst(&p.more, fmt.Sprintf("%s of %.80q", f, text))
 	case isCount && pageTotal.MatchString(name) && count > 1, isCount && itemTotal.MatchString(name) && count > float64(p.features):
@@ -165,7 +175,7 @@ func (p *paging) add(f fact) {
 			p.counted = true
 			p.matched = p.matched || name == "numbermatched" || name == "totalfeatures"
 		}
-	case name == "status" && (text == "200" || strings.EqualFold(text, "ok")):
+	case name == "status" && (text == "200" || strings.EqualFold(text, "ok") || text == "success"), name == "success" && text == "true":
 	case !f.isLabel():
 		keepFirst(&p.unknown, f.String())
 		if text == "true" {

@@ -23,6 +23,7 @@ func TestAPageIsRefusedWhereverAndHoweverItSaysSo(t *testing.T) {
 		`"hay_mas":true`, `"hay_mas":1`, `"completo":false`, `"metadata":{"paginas":2}`, `"総数":"2000"`, `"count":1,"limit":1`,
 		`"links":{"siguiente":{"href":"https://example.com/z"}}`, `"properties":{"suite":"c2Vjb25k"}`,
 		`"total":1,"links":[{"rel":"next"}]`, `"total":1,"hay_mas":true`, `"links":[{"name":"next","href":"x"}]`,
+		`"links":[{"rel":"siguiente"}]`, `"links":[{"rel":"last"}]`, `"links":[{"rel":"http://www.iana.org/assignments/relation/next"}]`,
 		`"metadata":` + strings.Repeat(`{"source":`, 20) + `{"next":"x"}` + strings.Repeat("}", 20),
 	} {
 		border, zones := readAsBoth(members)
@@ -34,7 +35,8 @@ func TestAPageIsRefusedWhereverAndHoweverItSaysSo(t *testing.T) {
 }
 
 func TestOnlyABorderMayHaveUnknownWords(t *testing.T) {
-	for _, members := range []string{`"aviso":"resultado parcial"`, `"metadata":{"stand":"May 2020"}`, `"total":1,"page":1,"per_page":50`} {
+	for _, members := range []string{`"aviso":"resultado parcial"`, `"metadata":{"stand":"May 2020"}`, `"total":1,"page":1,"per_page":50`,
+		`"numberMatched":1,"links":[{"rel":"next"}]`, `"numberMatched":1,"links":[{"rel":"siguiente"}]`} {
 		border, zones := readAsBoth(members)
 		assert.NoError(t, border, members)
 		assert.ErrorContains(t, zones, "only part of a download", members)
@@ -52,6 +54,11 @@ func TestWhatServersSayOfAWholeAnswerIsUnderstood(t *testing.T) {
 		"USGS":      `"metadata":{"generated":1577934245000,"url":"https://example.com/","title":"All","status":200,"api":"1.10.3","count":1}`,
 		"uMap":      `"_umap_options":{"displayOnLoad":true,"browsable":true,"id":7}`,
 		"JSON-LD":   `"@context":["https://example.com/c",{"@version":"1.1","next":"hydra:next"}],"updated":"2020-01-02T03:04:05+00:00"`,
+		"STAC":      `"links":[{"rel":"root","method":"GET"},{"rel":"enclosure","length":472546},{"rel":"item","templated":true,"profile":["https://example.com/7"]}]`,
+		"JSON-FG":   `"geometryDimension":2,"hasZ":false`,
+		"Google":    `"id":"projects/x/assets/z","properties":{"system:asset_size":18342}`,
+		"uMap 3":    `"rank":0,"properties":{"displayOnLoad":true,"browsable":true,"inCaption":true}`,
+		"a script":  `"metadata":{"source_url":"https://example.com/2020","fetched_at":"2020-01-02T03:04:05Z","datum":"WGS84","fips":"08","zoom":8}`,
 		"JSON:API":  `"links":{"self":"https://example.com/","next":null},"properties":[]`,
 	} {
 		border, zones := readAsBoth(members)
