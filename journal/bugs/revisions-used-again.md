@@ -19,4 +19,8 @@ Whatever ends at a recovery ends there too, and a copy of the catalog from befor
 
 **What is left.** It needs cluster version 3, as `TestKnownNoRevisionIsUsedAgainAfterARollbackDuringAnUpgrade` shows. A retention period that was lengthened in the given-up log is not taken: the command names that change, to be repeated. The jump gives the earlier period a day of grace, as a restore does.
 
+The tester of this fix (a model) showed another case. If `take-archive` comes before the leader has seen the loss, as when only the operator can reach the bucket, the leader finds a new and empty turn.
+It then makes no jump unless something listed was lost, as `TestKnownNoRevisionIsUsedAgainThoughTheArchiveIsTakenBeforeTheLeaderSeesTheRollback` shows. It also serves for some seconds before it takes an abandoned recovery's erasures and revocations, which has no test.
+An untried fix is for the ruling to say that something was given up, and for the leader to treat that as a loss.
+
 **Test.** `TestNoRevisionOfALogThatIsGivenUpIsUsedAgain`.
