@@ -29,4 +29,4 @@ The new leader's first pages were probably sized for a free link again. In 15 mo
 
 Two late pings in a row now [lengthen the lease](capacity-falls.md#where-the-queue-stood). The three copies on a core were not run again.
 
-`TestKnownAStarvedLeaderBehindAFullLinkLosesTheLead` is expected to fail. It stands in for starved cores with one pause of 1.5 s, which the followers cannot tell from a death.
+It has no test that is expected to fail. One that stood in for starved cores with a pause of 1.5 s was deleted, since a second reader (a model) found that it also failed on a free link.

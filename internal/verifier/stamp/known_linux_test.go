@@ -24,9 +24,12 @@ func TestKnownWithoutNetAdminASystemThatAcknowledgesAtOnceGetsNoStamp(t *testing
 		t.Skip("this kernel lets any user filter a TCP socket")
 	}
 	c := newPair(t)
-	c.probe()
-	c.acknowledgeAtOnce()
-	stamped := c.answered()
+	stamped := false
+	for range 20 { // The first has no stamp even with the filter.
+		c.probe()
+		c.acknowledgeAtOnce()
+		stamped = c.answered() || stamped
+	}
 	knowntest.Fails(t, "unprivileged-verifier-loses-stamps", func(t require.TestingT) { require.True(t, stamped) })
 }
 
