@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -269,6 +270,13 @@ func TestABackupLacksNothingOfAnArchiveWhoseLastVerdictIsFromBeforeAForce(t *tes
 		forced := backUp(t, s.Cluster)
 		require.False(t, hasMore(forced))
 		require.True(t, hasMore(earlier), "it is of the history that was replaced")
+		operator := s.NewClient(identity.Ledger)
+		status, err := operator.Status(patient(t))
+		require.NoError(t, err)
+		leader := status.Members[slices.IndexFunc(status.Members, func(m ledger.Member) bool { return m.Leads })]
+		more, err := backup.ArchiveHasMore(patient(t), operator, leader, s.archive)
+		require.NoError(t, err)
+		require.False(t, more, "nor does the ledger")
 		s.save("bob")
 		time.Sleep(mostLost / 2)
 		require.True(t, hasMore(forced))

@@ -15,3 +15,8 @@
 **Cost.** None.
 
 **Tests.** `TestABackupThatGoesPastAProofDoubtsNothing`, `TestABackupThatIsAheadInItsSurvivorsOwnTermTakesItsDoubt` and `TestASurvivorThatMissedAProofIsNotReadBesideOneThatFollowedIt`.
+
+**Open,** with no test, and no fix tried for lack of time. That tester showed two more cases on a cluster.
+
+- A folder has entries that a proof gave up, and is longer than the log of a survivor that followed the proof. `backup` compares no entry and adds nothing. A restore then signs the given-up verdicts, and lacks that survivor's. A backup into an empty folder should avoid it.
+- The survivor that missed the proof is still read if it has taken the other's term, since the rule compares the replicas' terms and not their logs'.

@@ -6,6 +6,6 @@
 
 **Cause.** The folder had to have the archive's last verdict or change as an entry of the archive's history. That entry was from before the force.
 
-**Fix.** Any entry of that history at or past that index will do.
+**Fix.** Any entry of that history at or past that index will do. A tester (a model) found that `take-archive` had the same mistake, which is fixed in the same way.
 
 **Test.** `TestABackupLacksNothingOfAnArchiveWhoseLastVerdictIsFromBeforeAForce`.

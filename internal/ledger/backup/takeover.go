@@ -65,6 +65,23 @@ func termOf(ctx context.Context, client *ledger.Client, m ledger.Member, index u
 	return snap.Term(index), snap, nil
 }
 
+// hasEnd reports whether a replica has applied an entry of the archive's history at or past its end. After a force, the end itself
+// can be of the history before. Histories only grow along a log.
+func hasEnd(ctx context.Context, client *ledger.Client, m ledger.Member, end shipping.End, applied uint64) (bool, error) {
+	for low, high, at := end.Index, applied, end.Index; low <= high; at = low + (high-low)/2 {
+		term, _, err := termOf(ctx, client, m, at)
+		switch history := entry.HistoryOf(term); {
+		case err != nil || history == end.History:
+			return err == nil, err
+		case end.History.Replaces(history):
+			low = at + 1
+		default:
+			high = at - 1
+		}
+	}
+	return false, nil
+}
+
 // ArchiveHasMore reports whether the archive's backup has verdicts or changes that the leader's ledger lacks. They are deleted
 // some time after that ledger takes the archive over.
 func ArchiveHasMore(ctx context.Context, client *ledger.Client, leader ledger.Member, archive pack.Archive) (bool, error) {
@@ -83,7 +100,7 @@ func ArchiveHasMore(ctx context.Context, client *ledger.Client, leader ledger.Me
 	if err != nil || end.Index > applied {
 		return true, err
 	}
-	if term, _, err := termOf(ctx, client, leader, end.Index); err != nil || entry.HistoryOf(term) != end.History {
+	if has, err := hasEnd(ctx, client, leader, end, applied); err != nil || !has {
 		return true, err
 	}
 	if end.Mark.Index != 0 && end.Mark.Index <= applied {
