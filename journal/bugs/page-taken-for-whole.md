@@ -14,9 +14,11 @@ A border may also have plain words, or numbers and links beside a total that mat
 **A bug of the fix,** found by its author. Any `total` that matched excused a link to the next page, though it may count one page. Only the totals of WFS and OGC API do now, and none excuses an unknown flag that is true.
 
 **Bugs of the fix,** found by a tester (a model). A link with any `rel` but `next` or `prev` passed, and so did those beside a `numberMatched`, which one server gives for the page alone. Zones now take only relations that lead to no page.
-It also refused 34 of that tester's 54 whole collections, which were chosen to be hard. The members of standards and of common tools among those are now known. The rest, such as a geocoder's `limit`, cannot be told from paging.
+It also refused 34 of that tester's 54 whole collections, which were chosen to be hard. The members of standards and of common tools among those are now known. The rest, such as a geocoder's `limit`, cannot be told from paging, and 11 are still refused.
+That mend took `length` for a label at any depth, where it can be a total. The tester showed that too, and only a link may now have one.
 
 **What is left.** A file that says so only in a sentence under a label such as `description` is taken for whole, and so is a border that says so in plain words under any name. No rule can tell that from a description.
+The tester also passed a last page whose only sign was an offset in its own link, and one with only `metadata.pages.total`. Those have no fix yet.
 The rule does not reach a ring in a private notation within a feature: properties may hold any text, and refusing unknown ones would refuse every published file. Both show in `internal/geo/region/known_test.go`.
 
 **Tests.** `TestAPageIsRefusedWhereverAndHoweverItSaysSo`, `TestOnlyABorderMayHaveUnknownWords` and `TestWhatServersSayOfAWholeAnswerIsUnderstood`.

@@ -25,7 +25,8 @@ type crs struct {
 var likeWGS84 = regexp.MustCompile(`(?i)(^|[:/#])(CRS:?8[34]h?|WGS ?84|4326|4979|4269|4617|6318|4258|4283|7844|4674|4167|4612|6668)$`)
 
 // proj4LikeWGS84 is likeWGS84 for a PROJ string, which mapshaper puts in a topology's metadata.
-var proj4LikeWGS84 = regexp.MustCompile(`^\s*\+proj=(longlat|latlong)(\s+\+(datum=(WGS84|NAD83)|ellps=(WGS84|GRS80)|towgs84=[0.,]+|no_defs|type=crs))*\s*$`)
+var proj4LikeWGS84 = regexp.MustCompile(`^\s*(\+title=[^+]*)?\+proj=(longlat|latlong)` +
+	`(\s+\+(datum=(WGS84|NAD83)|ellps=(WGS84|GRS80)|towgs84=[0.,]+|units=degrees|no_defs|type=crs))*\s*$`)
 
 // otherCRSMembers are where other dialects of GeoJSON name it, in lower case.
 var otherCRSMembers = []string{"crs", "srid", "srs", "srsname", "spatialreference", "coordrefsys"}
@@ -51,7 +52,7 @@ func (o *object) checkCRS() error {
 	if text := others["metadata"]; text.Kind() == '{' {
 		_ = json.Unmarshal(text, &metadata, lenient) // One of another shape names no system.
 	}
-	if metadata.Proj4 != "" && !proj4LikeWGS84.MatchString(metadata.Proj4) {
+	if metadata.Proj4 != "" && !proj4LikeWGS84.MatchString(metadata.Proj4) && !likeWGS84.MatchString(metadata.Proj4) {
 		return refusal("metadata.proj4", metadata.Proj4)
 	}
 	return nil

@@ -134,10 +134,11 @@ func TestTheCoordinateSystemThatMapshaperWritesIsRead(t *testing.T) {
 	in := func(system string) string {
 		return `{"type":"Topology","metadata":{"proj4":"` + system + `"},"arcs":[` + square + `],"objects":{"a":{"type":"Polygon","arcs":[[0]]}}}`
 	}
-	for _, system := range []string{"+proj=longlat +datum=WGS84", "+proj=longlat +datum=NAD83 +no_defs", "+proj=longlat +ellps=GRS80 +towgs84=0,0,0,0,0,0,0"} {
+	for _, system := range []string{"+proj=longlat +datum=WGS84", "+proj=longlat +datum=NAD83 +no_defs", "+proj=longlat +ellps=GRS80 +towgs84=0,0,0,0,0,0,0",
+		"+init=epsg:4326", "+title=WGS 84 (long/lat) +proj=longlat +ellps=WGS84 +datum=WGS84 +units=degrees"} {
 		mustParse(t, in(system))
 	}
-	for _, system := range []string{"+proj=longlat +datum=NAD27", "+proj=merc +datum=WGS84", "+proj=longlat +ellps=GRS80 +towgs84=-199,74,246", "+proj=longlat +datum=WGS84 +pm=paris"} {
+	for _, system := range []string{"+init=epsg:4267", "+title=WGS 84 +proj=merc", "+proj=longlat +datum=NAD27", "+proj=merc +datum=WGS84", "+proj=longlat +ellps=GRS80 +towgs84=-199,74,246", "+proj=longlat +datum=WGS84 +pm=paris"} {
 		_, err := Parse([]byte(in(system)), Options{})
 		assert.ErrorContains(t, err, "on WGS 84 are needed", system)
 	}

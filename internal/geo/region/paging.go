@@ -43,7 +43,7 @@ var (
 		`|bbox|bounds|boundingbox|center|centre|centroid|style|tippecanoe|featureschema|assets|columns|umapoptions|storage|visible|` +
 		`zoom|rank|displayonload|browsable|incaption|simplified|has[zm]|geometrydimension|templated|system(assetsize|index|timestart|timeend))$`)
 	// labels, with descriptive, are the names of text and numbers that say what the data is, and who made it when.
-	labels = regexp.MustCompile(`^(properties|meta|self|type|hreflang|method|profile|length|contact|email|owner|publisher|creator|provider|organi[sz]ation|credits?|` +
+	labels = regexp.MustCompile(`^(properties|meta|self|type|hreflang|method|profile|contact|email|owner|publisher|creator|provider|organi[sz]ation|credits?|` +
 		`copyright.*|notes?|comments?|language|lang|encoding|units?|scale|[xyz]+coordinateresolution|epsg|proj|(file|layer|dataset)name|` +
 		`(source|licen[cs]e)url|kind|fips|geoid|country|state|county|region|(total)?area|(schema|format|api|stac)?version|api|(object|layer|f)?id|` +
 		`year|vintage|date|(last)?(created|updated|modified|generated|published|exported|fetched|retrieved|snapshot)(at|on|date|by)?)$`)
@@ -164,7 +164,7 @@ func (p *paging) add(f fact) {
 	case name == "rel" && !relations.MatchString(wordsOf(text)):
 		keepFirst(&p.unknown, fmt.Sprintf("%s of %.60q", f, text))
 		keepFirst(&p.unknownSign, fmt.Sprintf("%s of %.60q", f, text))
-	case name == "rel", wgs84.MatchString(text):
+	case name == "rel", name == "length" && f.names[0] == "links", wgs84.MatchString(text):
 	case name == "remark" && strings.Contains(text, "error"): // Overpass
 		keepFirst(&p.more, fmt.Sprintf("%s of %.80q", f, text))
 	case isCount && pageTotal.MatchString(name) && count > 1, isCount && itemTotal.MatchString(name) && count > float64(p.features):

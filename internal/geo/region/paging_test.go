@@ -20,7 +20,7 @@ func TestAPageIsRefusedWhereverAndHoweverItSaysSo(t *testing.T) {
 		`"links":{"self":"https://example.com/z","next":"https://example.com/z?page=2"}`, `"links":{"next":{"href":"x"}}`,
 		`"properties":{"has_more":true,"total_count":2}`, `"metadata":{"pagination":{"next":"x"}}`, `"metadata":{"exceededTransferLimit":true}`,
 		`"nextUri":"zones-2"`, `"cursor":"abc"`, `"source":[{"query":{"total":2}}]`, `"metadata":{"total":{"value":2}}`, `"total":"1,200"`,
-		`"hay_mas":true`, `"hay_mas":1`, `"completo":false`, `"metadata":{"paginas":2}`, `"総数":"2000"`, `"count":1,"limit":1`,
+		`"length":2000`, `"metadata":{"length":2000}`, `"hay_mas":true`, `"hay_mas":1`, `"completo":false`, `"metadata":{"paginas":2}`, `"総数":"2000"`, `"count":1,"limit":1`,
 		`"links":{"siguiente":{"href":"https://example.com/z"}}`, `"properties":{"suite":"c2Vjb25k"}`,
 		`"total":1,"links":[{"rel":"next"}]`, `"total":1,"hay_mas":true`, `"links":[{"name":"next","href":"x"}]`,
 		`"links":[{"rel":"siguiente"}]`, `"links":[{"rel":"last"}]`, `"links":[{"rel":"http://www.iana.org/assignments/relation/next"}]`,
