@@ -1,6 +1,6 @@
 #!/bin/bash
 # Adds to a release's folder a second cluster's whole bucket, with sliced and grouped packs, the search index and the backup.
-# Run it after make.sh:  .ci/archive make-archive.sh 0.6.0
+# Run it after make.sh:  .ci/archive make-archive.sh 0.7.0
 set -euo pipefail
 umask 077
 mkdir "$1/archived" "$1/archived/answers" && out=$(cd "$1/archived" && pwd)

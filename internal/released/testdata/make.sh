@@ -1,6 +1,6 @@
 #!/bin/bash
 # Fills a new folder with what a release stores. Run it once for each release, with that release's
-# regioncheck on the PATH:  make.sh 0.6.0
+# regioncheck on the PATH:  make.sh 0.7.0
 set -euo pipefail
 umask 077
 mkdir "$1" "$1/answers" && out=$(cd "$1" && pwd)
