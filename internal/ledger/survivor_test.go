@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 )
@@ -55,6 +56,12 @@ type missedProof struct {
 
 func missProof(t *testing.T) missedProof {
 	t.Helper()
+	return missProofWith(t, 0)
+}
+
+// missProofWith has the old leader apply that many more verdicts which are given up.
+func missProofWith(t *testing.T, more int) missedProof {
+	t.Helper()
 	disk := vfs.NewCrashableMem()
 	cluster, coordinator := startListed(t, version.Newest, disk)
 	leader, followers := cluster.Roles()
@@ -65,6 +72,9 @@ func missProof(t *testing.T) missedProof {
 	leader.Part(followers[1], true)
 	followers[0].Part(followers[1], true)
 	save(t, direct, p) // It stands for a reply that never arrived.
+	for range more {
+		save(t, direct, proposal(direct, "north", "dee"))
+	}
 	direct.Close()
 	leader.Kill()
 	putBack()
@@ -131,6 +141,91 @@ func TestABackupThatIsAheadInItsSurvivorsOwnTermTakesItsDoubt(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		_, restored := restoreSurvivor(t, cluster, tape, leader)
 		require.Equal(t, 1, restored.SetAside)
+	})
+}
+
+// longer is enough verdicts to make the old leader's log the longest.
+const longer = 12
+
+func TestABackupOfEntriesThatWereGivenUpDoesNotPassForAShorterSurvivors(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		m, tape := missProofWith(t, longer), vfs.NewMem()
+		givenUp := takeSurvivors(t, m.Cluster, tape)
+		m.survivor.Kill()
+		m.lost[1].Start()
+		time.Sleep(3 * time.Second)
+		_, err := backup.TakeSurvivors(t.Context(), m.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+		require.ErrorContains(t, err, "empty folder")
+
+		taken, restored := restoreSurvivor(t, m.Cluster, vfs.NewMem(), m.lost[1])
+		require.Less(t, taken.Entries, givenUp.Entries)
+		require.EqualValues(t, 3, restored.Verdicts)
+	})
+}
+
+func TestABackupDoesNotPassOverASurvivorWithLaterEntries(t *testing.T) {
+	for name, shutOut := range map[string]bool{"it has shut itself out": true, "no coordinator raises a doubt": false} {
+		simtest.Run(t, name, func(t *testing.T) {
+			m, tape := missProofWith(t, longer), vfs.NewMem()
+			stale, later := m.survivor, m.lost[1]
+			stale.Part(later, true)
+			later.Start()
+			time.Sleep(time.Second) // Marks confirm its last verdict.
+			m.coordinator.Close()
+			if shutOut {
+				ledgertest.PowerCut(100, later)
+				stale.Part(later, false)
+				later.Start()
+				awaitProblem(m.Cluster, later, "have committed different entries")
+				stale.Part(later, true)
+			}
+			stale.Kill() // It forgets its doubt, and any conflict.
+			stale.Start()
+			time.Sleep(time.Second)
+			operator := m.NewClient(identity.Ledger)
+			_, err := backup.TakeSurvivors(t.Context(), operator, tape, "/backup", nil, quietly)
+			require.ErrorContains(t, err, "stop "+stale.Name+", and back up again")
+
+			stale.Kill()
+			if shutOut {
+				_, err = backup.TakeSurvivors(t.Context(), operator, tape, "/backup", nil, quietly)
+				require.ErrorIs(t, err, backup.ErrShutOut)
+			}
+			_, err = backup.TakeShutOut(t.Context(), operator, tape, "/backup", nil, quietly)
+			require.NoError(t, err)
+			later.Wipe()
+			restored, err := restore(t, tape, later)
+			require.NoError(t, err)
+			require.EqualValues(t, 3, int(restored.Verdicts)+restored.SetAside)
+		})
+	}
+}
+
+func TestAnInterruptedBackupThatWentPastAProofDoubtsNothing(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
+		leader, followers := cluster.Roles()
+		direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
+		time.Sleep(50 * time.Millisecond) // to fall between two check-ins
+		save(t, direct, proposal(coordinator, "north", "bob"))
+		direct.Close()
+		goOnWithoutTheLeader(t, coordinator, leader, followers)
+		ledgertest.PowerCut(0, followers...)
+		leader.Start()
+		cluster.NewClient(identity.Coordinator).Require(direct.Mark())
+		time.Sleep(3 * time.Second)
+		tape := vfs.NewMem()
+		require.Equal(t, 1, takeSurvivors(t, cluster, tape).Unconfirmed)
+		manifest, err := disklog.ReadFile(tape, "/backup/backup.json")
+		require.NoError(t, err)
+		leader.Kill()
+		followers[0].Start()
+		time.Sleep(3 * time.Second)
+		takeSurvivors(t, cluster, tape)
+		require.NoError(t, disklog.WriteFile(tape, "/backup/backup.json", manifest)) // as if that run had been killed before it wrote its own
+
+		_, restored := restoreSurvivor(t, cluster, tape, followers[0])
+		require.EqualValues(t, 3, restored.Verdicts)
 	})
 }
 

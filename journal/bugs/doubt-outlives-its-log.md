@@ -16,7 +16,6 @@
 
 **Tests.** `TestABackupThatGoesPastAProofDoubtsNothing`, `TestABackupThatIsAheadInItsSurvivorsOwnTermTakesItsDoubt` and `TestASurvivorThatMissedAProofIsNotReadBesideOneThatFollowedIt`.
 
-**Open,** with no test, and no fix tried for lack of time. That tester showed two more cases on a cluster.
+**An interrupted run kept the doubt.** That tester killed a run that had copied past the proof, before it wrote its manifest. The next run took up those entries without looking at their terms, and a restore set aside 100 of 110 returned verdicts. The doubt is now dropped wherever the backup's end moves. `TestAnInterruptedBackupThatWentPastAProofDoubtsNothing` shows it.
 
-- A folder has entries that a proof gave up, and is longer than the log of a survivor that followed the proof. `backup` compares no entry and adds nothing. A restore then signs the given-up verdicts, and lacks that survivor's. A backup into an empty folder should avoid it.
-- The survivor that missed the proof is still read if it has taken the other's term, since the rule compares the replicas' terms and not their logs'.
+Two more cases are in [their own entry](longest-log-is-not-the-latest.md).

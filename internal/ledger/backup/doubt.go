@@ -15,10 +15,11 @@ import (
 // shows, is in no doubt.
 
 // withoutOvertaken leaves out each such survivor if another has followed the proof, since the first may have the longer log.
-func withoutOvertaken(members []ledger.Member) []ledger.Member {
+func withoutOvertaken(members []ledger.Member, ends logEnds) []ledger.Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool {
 		return m.DoubtedAfter > 0 && slices.ContainsFunc(members, func(other ledger.Member) bool {
-			return other.History == m.History && other.DoubtedAfter == 0 && other.Applied > m.DoubtedAfter && other.Term >= m.Term+consensus.ProofLeap
+			return other.History == m.History && other.DoubtedAfter == 0 && other.Applied > m.DoubtedAfter &&
+				ends[other.Name].Term >= ends[m.Name].Term+consensus.ProofLeap
 		})
 	})
 }

@@ -190,6 +190,12 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 			t.answering = append(t.answering, m.Name)
 		}
 	}
+	var ends logEnds
+	if !t.Complete {
+		if ends, err = t.endsOf(ctx, status.Members); err != nil {
+			return 0, err
+		}
+	}
 	// A replica that a restore or a force has left behind may have the longest log.
 	members := slices.DeleteFunc(slices.Clone(status.Members), func(m ledger.Member) bool { return m.Excluded || m.Applied == 0 })
 	// So may one that was given another cluster's data folder.
@@ -198,7 +204,7 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 		members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.History != leads })
 	}
 	if !t.Complete {
-		members = withoutOvertaken(members)
+		members = withoutOvertaken(members, ends)
 	}
 	if len(members) == 0 {
 		members = status.Members
@@ -210,6 +216,8 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 		return 0, errors.New("no replica that answers has any data")
 	} else if front.Excluded && !t.shutOut {
 		return 0, ErrShutOut
+	} else if err := ends.checkLatest(front, status.Members); err != nil {
+		return 0, err
 	}
 	t.front, t.From, t.sources, t.packed = front, front.Name, nil, map[string]uint64{}
 	t.unheard = map[string][]string{}
@@ -269,11 +277,15 @@ func (t *taker) writeManifest() error {
 }
 
 func (t *taker) reached(e *raftpb.Entry, at disklog.Place) {
+	if e.GetIndex() > t.manifest.Entries { // also if an interrupted run copied it
+		t.dropDoubtAt(e.GetTerm())
+	}
 	t.last = position(e)
 	t.manifest.Entries, t.manifest.Segment, t.manifest.Offset = e.GetIndex(), at.Segment, at.Offset
 }
 
-var errAnotherLedger = errors.New("this backup is of another ledger, or of this one before a restore or a force: begin a new one in an empty folder")
+var errAnotherLedger = errors.New("this backup is of another ledger, or of this one before a restore or a force, " +
+	"or ends in entries that the replicas went on without: begin a new one in an empty folder")
 
 var errNotFetched = errors.New("cannot fetch")
 
@@ -304,7 +316,7 @@ func (t *taker) fetch(whole context.Context) error {
 			if t.front.History.Replaces(t.last.History()) {
 				return errAnotherLedger
 			}
-			return nil
+			return t.checkAhead(ctx)
 		}
 		time.Sleep(lagPause)
 		run, err = t.client.Entries(ctx, t.From, next)
@@ -349,7 +361,6 @@ func (t *taker) add(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	t.dropDoubtAt(e.GetTerm())
 	t.reached(e, places[0])
 	t.AddedBytes += uint64(len(e.GetData()))
 	return nil
