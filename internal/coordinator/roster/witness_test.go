@@ -44,6 +44,37 @@ func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
 	require.True(t, returns(patience, unlearnt), "den-2 may be dead")
 }
 
+// A third coordinator may have been added since either read the catalog, and only the verifiers would have its marks.
+func TestCoordinatorsThatWereAllAbsentNeedHalfOfTheVerifiers(t *testing.T) {
+	t.Parallel()
+	authority := identitytest.New(t)
+	var present atomic.Bool
+	peer, peerAddr := serve(t, Config{
+		Identity: authority.Issue(identity.Coordinator, "c2"), Marks: &marks{own: "mark of c2"}, Absent: func() bool { return !present.Load() },
+	})
+	peer.Expect(nil)
+	peer.Learn(t.Context(), nil)
+	told := &marks{}
+	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c1"), Marks: told})
+	r.Expect([]string{"den-1", "den-2"})
+	r.book.RequireWitness()
+	returns := func(within time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		r.book.Relearn(ctx, []string{peerAddr})
+		return ctx.Err() == nil
+	}
+	require.False(t, returns(relearnLimit+2*witnessPause), "it serves, and has heard no verifier")
+
+	time.AfterFunc(2*witnessPause, func() { present.Store(true) })
+	require.True(t, returns(patience), "c2 has found a witness meanwhile")
+	require.Contains(t, told.all(), "mark of c2")
+
+	present.Store(false)
+	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, addr)
+	require.True(t, returns(patience), "den-2 may be dead")
+}
+
 func TestACoordinatorThatMayHaveMissedVerdictsIsNoWitness(t *testing.T) {
 	t.Parallel()
 	authority := identitytest.New(t)

@@ -27,11 +27,17 @@ func (b *Book) AskAll(ctx context.Context, addrs []string) {
 // Ask takes in a coordinator's notes, and says whether it had any. The hearing is for no time unless that one is Ready.
 func (b *Book) Ask(ctx context.Context, addr string) (hearing beat.Hearing, noted, timedOut bool) {
 	deadline := time.Now().Add(AskLimit)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	hearing, noted, _ = b.ask(ctx, addr)
+	return hearing, noted, time.Now().After(deadline)
+}
+
+// ask also reports whether that coordinator is a witness. One that is absent is none.
+func (b *Book) ask(ctx context.Context, addr string) (hearing beat.Hearing, noted, vouches bool) {
+	ctx, cancel := context.WithTimeout(ctx, AskLimit)
 	defer cancel()
 	conn, err := b.cfg.Identity.Dial(ctx, addr, identity.Coordinator)
 	if err != nil {
-		return hearing, false, time.Now().After(deadline) // the verifiers have its notes
+		return hearing, false, false // the verifiers have its notes
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var absent bool
@@ -47,10 +53,10 @@ func (b *Book) Ask(ctx context.Context, addr string) (hearing beat.Hearing, note
 			hearing = msg
 		}
 	}
-	if noted && !absent && errors.Is(err, io.EOF) { // It has notes only once it has learnt.
+	if vouches = noted && !absent && errors.Is(err, io.EOF); vouches { // It has notes only once it has learnt.
 		b.heardCoordinator.Store(true)
 	}
-	return hearing, noted, time.Now().After(deadline)
+	return hearing, noted, vouches
 }
 
 // Answer gives a coordinator that has not been listening this one's notes, and a hearing if there is one.

@@ -157,7 +157,8 @@ func (b *Book) warnOfNoWitness() {
 }
 
 // Relearn returns once Config.Marks has been told what the other coordinators, which are at addrs, have been given until now.
-// All of them can tell that, and so can all verifiers. Failing both, it takes the verifiers that answer, but needs one.
+// All of them can tell that if one is not absent, and so can all verifiers. Failing both, it takes the verifiers that answer, but needs half.
+// Absent coordinators are not enough: another may have been added since any of them read the catalog.
 func (b *Book) Relearn(ctx context.Context, addrs []string) {
 	verifiers := b.witnesses()
 	if len(verifiers) == 0 {
@@ -166,24 +167,35 @@ func (b *Book) Relearn(ctx context.Context, addrs []string) {
 	ctx, told := context.WithCancel(ctx)
 	defer told()
 	var asking, askedOnce sync.WaitGroup
+	vouched, vouch := context.WithCancel(ctx)
+	defer vouch()
 	askedOnce.Add(len(addrs))
+	asking.Add(len(addrs))
 	for _, addr := range addrs {
-		asking.Go(func() { b.awaitNotes(ctx, addr, sync.OnceFunc(askedOnce.Done)) })
+		go func() {
+			if b.awaitWord(ctx, addr, sync.OnceFunc(askedOnce.Done), sync.OnceFunc(asking.Done)) {
+				vouch()
+			}
+		}()
 	}
 	go func() {
+		defer told()
 		asking.Wait()
-		told()
+		// With every known coordinator's notes, there is no need to wait for more than half of the verifiers.
+		for len(addrs) > 0 && vouched.Err() == nil && !b.hearEnough(vouched, verifiers, 0) {
+			_ = sleep.For(vouched, witnessPause) // The loop sees why it ended.
+		}
 	}()
 	complain := rate.Sometimes{Interval: witnessAsks * witnessPause}
-	for !b.hearEnough(ctx, verifiers) && sleep.For(ctx, witnessPause) == nil {
+	for !b.hearEnough(ctx, verifiers, relearnLimit) && sleep.For(ctx, witnessPause) == nil {
 		complain.Do(b.warnOfNoWitness)
 	}
 	askedOnce.Wait() // A coordinator's own mark is later than the verifiers' copies.
 }
 
 // hearEnough calls the verifiers, and reports whether enough of them have brought notes that can be checked.
-func (b *Book) hearEnough(ctx context.Context, verifiers []string) bool {
-	checked := slices.DeleteFunc(b.awaitVerifiers(ctx, verifiers), func(name string) bool { return !b.canCheckNotesOf(name) })
+func (b *Book) hearEnough(ctx context.Context, verifiers []string, patience time.Duration) bool {
+	checked := slices.DeleteFunc(b.awaitVerifiers(ctx, verifiers, patience), func(name string) bool { return !b.canCheckNotesOf(name) })
 	return b.areEnough(len(checked), len(verifiers))
 }
 
@@ -196,11 +208,18 @@ func (b *Book) witnesses() []string {
 	return census.Expected
 }
 
-func (b *Book) awaitNotes(ctx context.Context, addr string, asked func()) {
+// awaitWord reports whether a coordinator was a witness before ctx ended. It calls asked after each try, and done once it has notes or gives up.
+func (b *Book) awaitWord(ctx context.Context, addr string, asked, done func()) bool {
+	defer done()
 	for {
-		_, noted, _ := b.Ask(ctx, addr)
-		if asked(); noted || sleep.For(ctx, witnessPause) != nil {
-			return
+		_, noted, vouches := b.ask(ctx, addr)
+		if asked(); vouches {
+			return true
+		} else if noted {
+			done()
+		}
+		if sleep.For(ctx, witnessPause) != nil {
+			return false
 		}
 	}
 }
@@ -214,8 +233,8 @@ func (b *Book) canCheckNotesOf(verifier string) bool {
 	})
 }
 
-// awaitVerifiers calls the roll, since a beat may be an old one. It returns those that answered.
-func (b *Book) awaitVerifiers(ctx context.Context, names []string) []string {
+// awaitVerifiers calls the roll, since a beat may be an old one. It returns those that answered within patience of the first.
+func (b *Book) awaitVerifiers(ctx context.Context, names []string, patience time.Duration) []string {
 	unheard := names
 	for calls, allSilentAt := 1, time.Now(); ; calls++ {
 		if unheard = b.fleet.Silent(ctx, unheard); len(unheard) == len(names) {
@@ -223,7 +242,7 @@ func (b *Book) awaitVerifiers(ctx context.Context, names []string) []string {
 				b.warnOfNoWitness()
 			}
 		}
-		if len(unheard) == 0 || time.Since(allSilentAt) > relearnLimit || sleep.For(ctx, witnessPause) != nil {
+		if len(unheard) == 0 || time.Since(allSilentAt) >= patience || sleep.For(ctx, witnessPause) != nil {
 			break
 		}
 	}
