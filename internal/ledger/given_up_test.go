@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"errors"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
@@ -67,6 +70,65 @@ func TestNoRevisionOfALogThatIsGivenUpIsUsedAgain(t *testing.T) {
 			require.True(t, changes.Full, "a copy of the catalog from that log must be made anew")
 		})
 	}
+}
+
+// takeUnseen puts the replica back, and takes the archive over while only the operator can reach it.
+func (s shipper) takeUnseen(putBack func()) {
+	s.Nodes[0].Kill()
+	operators := new(packtest.Archive)
+	for name, content := range s.archive.Objects.Range {
+		operators.Objects.Store(name, content)
+	}
+	s.archive.Fault.Store(new(archiveIsDown))
+	putBack()
+	time.Sleep(mostLost)
+	require.NoError(s.t, shipper{s.Cluster, s.t, operators}.takeWith(backup.ListChoice{Cause: store.Rollback}))
+	for name, content := range operators.Objects.Range {
+		s.archive.Objects.Store(name, content)
+	}
+	s.archive.Fault.Store(nil)
+}
+
+func TestNoRevisionIsUsedAgainThoughTheArchiveIsTakenBeforeTheLeaderSeesTheRollback(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startListing(t)
+		putBack := copyMachines(s.Nodes...)
+		givenUp := changeOften(t, s.Client(), 50)
+		s.save("ann")
+		time.Sleep(mostLost)
+		s.Client().Close()
+		s.takeUnseen(putBack)
+		require.Greater(t, changeOften(t, s.NewClient(identity.Coordinator), 1), givenUp)
+	})
+}
+
+func TestAnAbandonedRecoverysErasuresComeFirstThoughTheArchiveIsTakenBeforeTheLeaderSeesIt(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startListing(t)
+		putBack := copyMachines(s.Nodes...)
+		tape, _ := s.fetch()
+		s.takeArchive(s.restoreFrom(tape))
+		s.restrict()
+		s.Nodes[0].Archive = filtered{s.archive, func(name string, size int64) (int64, error) {
+			if strings.HasPrefix(name, "list-") {
+				return 0, errors.New("the list is slow")
+			}
+			return size, nil
+		}}
+		s.takeUnseen(putBack)
+		s.requireRestricted()
+	})
+}
+
+func TestTakingTheArchiveWithNothingGivenUpMakesNoJump(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startListing(t)
+		before := changeOften(t, s.Client(), 1)
+		time.Sleep(mostLost)
+		s.Client().Close()
+		s.takeUnseen(copyMachines(s.Nodes...))
+		require.Less(t, changeOften(t, s.NewClient(identity.Coordinator), 1), before+100)
+	})
 }
 
 func TestAFolderOfALogThatWasGivenUpLacksWhatTheArchiveHas(t *testing.T) {

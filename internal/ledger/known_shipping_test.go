@@ -16,7 +16,6 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
-	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/pki/identity"
 )
@@ -172,27 +171,5 @@ func TestKnownTheBackupGoesOnAtOnceAfterARestartBeforeItsFirstBase(t *testing.T)
 		time.Sleep(mostLost)
 		backedUp := s.backedUp()
 		knowntest.Fails(t, "restart-before-a-new-base", func(t require.TestingT) { require.Equal(t, last.Seq, backedUp) })
-	})
-}
-
-func TestKnownNoRevisionIsUsedAgainThoughTheArchiveIsTakenBeforeTheLeaderSeesTheRollback(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		s := startShipping(t, 1)
-		time.Sleep(mostLost)
-		putBack := copyMachines(s.Nodes...)
-		givenUp := changeOften(t, s.Client(), 50)
-		s.save("ann")
-		time.Sleep(mostLost)
-		s.Client().Close()
-		s.archive.Fault.Store(new(archiveIsDown))
-		putBack()
-		s.Nodes[0].Kill()
-		s.archive.Fault.Store(nil)
-		holder, err := pack.ReadHolder(t.Context(), s.archive)
-		require.NoError(t, err)
-		require.NoError(t, backup.Claim(t.Context(), s.archive, holder.Founding, holder.Mark().History(), 0))
-		s.Nodes[0].Start()
-		later := changeOften(t, s.NewClient(identity.Coordinator), 1)
-		knowntest.Fails(t, "revisions-used-again", func(t require.TestingT) { require.Greater(t, later, givenUp) })
 	})
 }

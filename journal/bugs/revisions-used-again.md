@@ -19,8 +19,10 @@ Whatever ends at a recovery ends there too, and a copy of the catalog from befor
 
 **What is left.** It needs cluster version 3, as `TestKnownNoRevisionIsUsedAgainAfterARollbackDuringAnUpgrade` shows. A retention period that was lengthened in the given-up log is not taken: the command names that change, to be repeated. The jump gives the earlier period a day of grace, as a restore does.
 
-The tester of this fix (a model) showed another case. If `take-archive` comes before the leader has seen the loss, as when only the operator can reach the bucket, the leader finds a new and empty turn.
-It then makes no jump unless something listed was lost, as `TestKnownNoRevisionIsUsedAgainThoughTheArchiveIsTakenBeforeTheLeaderSeesTheRollback` shows. It also serves for some seconds before it takes an abandoned recovery's erasures and revocations, which has no test.
-An untried fix is for the ruling to say that something was given up, and for the leader to treat that as a loss.
+**A second case.** The tester of this fix (a model) ran `take-archive` before the leader had seen the loss, as when only the operator can reach the bucket. The leader found a new and empty turn.
+It made no jump unless something listed was lost, and served for some seconds before it took an abandoned recovery's erasures and revocations.
 
-**Test.** `TestNoRevisionOfALogThatIsGivenUpIsUsedAgain`.
+Now a leader whose ledger has taken the archive also compares its log with the backup of each earlier turn, and treats a difference as an accepted loss. That backup stays until the new one is whole, which needs the list, and the list is kept only after the comparison.
+The ruling was not used for this: it is written only with some flags, and the next one replaces it. The cost is one more listing of the backup in each new epoch after a `take-archive`. While an object lock keeps the given-up backup, each new epoch reads every list, and an object there that cannot be verified stops it.
+
+**Tests.** `TestNoRevisionOfALogThatIsGivenUpIsUsedAgain`, `TestNoRevisionIsUsedAgainThoughTheArchiveIsTakenBeforeTheLeaderSeesTheRollback` and `TestAnAbandonedRecoverysErasuresComeFirstThoughTheArchiveIsTakenBeforeTheLeaderSeesIt`.

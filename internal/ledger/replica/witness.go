@@ -119,6 +119,7 @@ func (e *engine) compareWithBackup() error {
 		return err
 	}
 	var claim pack.Claim
+	var gaveUp bool
 	// An earlier release records no comparison, and may have begun and served this epoch.
 	inherited := record.ComparedIn == 0 && e.witnessing.proposed.Load() != epoch
 	mayHaveServed := inherited || e.witnessed() || e.witnessing.excused.Load() == epoch
@@ -127,7 +128,7 @@ func (e *engine) compareWithBackup() error {
 		return e.changeArchiveRecord(func(r *store.ArchiveRecord) { r.ComparedIn = store.NoEpoch })
 	}
 	if stopped || !mayHaveServed {
-		claim, err = e.checkLoss(status.Term)
+		claim, gaveUp, err = e.checkLoss(status.Term)
 	}
 	switch {
 	case errors.Is(err, store.ErrParted) && !stopped:
@@ -139,7 +140,7 @@ func (e *engine) compareWithBackup() error {
 		return err
 	}
 	if stopped || !mayHaveServed {
-		if err := e.compareWithList(claim, stopped); err != nil {
+		if err := e.compareWithList(claim, stopped || gaveUp); err != nil {
 			return err
 		}
 	}
@@ -150,14 +151,18 @@ func (e *engine) compareWithBackup() error {
 	})
 }
 
-func (e *engine) checkLoss(term uint64) (pack.Claim, error) {
+// checkLoss also reports whether an operator has accepted a loss, which can be before any leader has seen it.
+func (e *engine) checkLoss(term uint64) (_ pack.Claim, gaveUp bool, _ error) {
 	ctx, cancel := context.WithTimeout(e.ctx, compareTimeout)
 	defer cancel()
 	claim, err := pack.ReadClaim(ctx, e.cfg.Archive)
-	if err != nil {
-		return claim, err
+	if err == nil {
+		err = e.asShipper(term).CheckLoss(ctx, claim)
 	}
-	return claim, e.asShipper(term).CheckLoss(ctx, claim)
+	if err == nil {
+		gaveUp, err = e.asShipper(term).GaveUp(ctx, claim)
+	}
+	return claim, gaveUp, err
 }
 
 // hearBackup comes before a force. It commits what the backup shows to be committed, and says how far each of the two goes.
