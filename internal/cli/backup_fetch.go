@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -133,6 +134,9 @@ func (f *lossFlags) fetch(cmd *cobra.Command, dir string) (backup.Fetched, error
 	}
 	report := progress(cmd)
 	fetched, err := backup.Fetch(cmd.Context(), bucket, trust, vfs.Default, dir, func(done, total uint64) { report("fetched %d of %d entries", done, total) })
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown { // It is not wrapped, or the advice would be --ca.
+		err = errors.New(err.Error() + ". If the cluster has had another authority, as before a recovery, give --archive-ca a file with both ca.pem")
+	}
 	if errors.Is(err, shipping.ErrMoved) {
 		err = &exitError{code: exitRetryLater, message: err.Error()}
 	} else if err != nil && f.keyReplaced {

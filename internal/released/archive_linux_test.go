@@ -105,6 +105,8 @@ func TestARecoveryUnderANewAuthorityIsRunAgainBeforeItsBackupIsWholeOnARealServe
 		code, _, refusal := c.command(append(recovery, "--archive-ca", c.path("first/ca.pem"))...)
 		require.NotZero(t, code, "an operator who names the authority trusts no other")
 		require.Contains(t, refusal, "unknown authority")
+		require.Contains(t, refusal, "give --archive-ca")
+		require.NotContains(t, refusal, "with --ca")
 		c.must(recovery...)
 		c.start("l1", "c1")
 		c.await("audit", "--tenant", "west")
