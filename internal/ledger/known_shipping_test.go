@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -171,5 +172,35 @@ func TestKnownTheBackupGoesOnAtOnceAfterARestartBeforeItsFirstBase(t *testing.T)
 		time.Sleep(mostLost)
 		backedUp := s.backedUp()
 		knowntest.Fails(t, "restart-before-a-new-base", func(t require.TestingT) { require.Equal(t, last.Seq, backedUp) })
+	})
+}
+
+func TestKnownAForceAppliesNoErasureOfACopyThatTookTheArchive(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		s.save(forgotten)
+		time.Sleep(mostLost)
+		startOriginal := copyMachines(s.Nodes...)
+		ledgertest.PowerCut(100, s.Nodes...)
+		force(t, s.Cluster, s.Nodes[0], s.Nodes[1]) // From here on it is the copy.
+		s.takeArchive(awaitArchiveProblem(t, s.Cluster, "take-archive"))
+		remove(t, s.Client(), forgotten)
+		require.NoError(t, s.Client().AwaitArchive(patient(t)))
+		s.Client().Close()
+
+		startOriginal()
+		time.Sleep(mostLost)
+		ledgertest.PowerCut(100, s.Nodes...)
+		s.Nodes[0].Start()
+		s.Nodes[1].Start()
+		operator := s.NewClient(identity.Ledger)
+		awaitProblem(s.Cluster, s.Nodes[1], "waiting to hear")
+		s.Await(func() error {
+			return operator.ForceRecovery(patient(t), []string{s.Nodes[1].Name, s.Nodes[0].Name}, nil)
+		})
+		time.Sleep(mostLost)
+		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Clone}))
+		left := verdictsOfForgotten(t, s.NewClient(identity.Coordinator))
+		knowntest.Fails(t, "force-takes-a-copys-erasure", func(t require.TestingT) { require.Equal(t, 1, left) })
 	})
 }

@@ -11,6 +11,6 @@ A rehearsal's erasures were applied even with `--from-clone`.
 
 **Cost.** One more flag after a rollback or an abandoned recovery that lost something listed.
 
-**What is left.** A copy that has taken the archive purges the archive's packs, and no later command brings that data back. A later history's revocations and holds are still taken unasked if it erased nothing, since they destroy no data.
+**What is left.** A copy that has taken the archive purges the archive's packs, and no later command brings that data back. A later history's revocations and holds are still taken unasked if it erased nothing, since they destroy no data. [A force before the copy is disowned](force-takes-a-copys-erasure.md) still applies its erasures.
 
 **Test.** `TestACopyThatTookTheArchiveErasesNothingOfTheLedgersUnasked`.
