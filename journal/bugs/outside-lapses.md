@@ -23,3 +23,13 @@ The verdict's signed circle would be smaller to store, but it can reach into the
 **Left.** Any new border still ends a rejection that has no discs: one from before `upgrade finish`, or one whose server has been removed since. A removed server's memory must not tell where it was, because its name may be erased. Its tenant could also end the evidence by that erasure.
 A rejection that has lapsed under a border which may hold the server comes back only with its own border. Statements keep the incident, and list every border.
 `TestKnownAfterARemovalAnyNewBorderEndsOutside` and `TestKnownARejectionThatLapsedUnderAWideBorderIsNotJudgedAgain` are expected to fail.
+
+**A fault of the third fix,** found by its tester (a model) on a cluster. A second REJECTED replaced the discs of the first, and a server can make that one vague by adding delay. A new border 630 km from the server then ended `outside`.
+A rejection now takes over the discs of the one that stands, if they give a smaller circle, no confirmation came between, and one place fits both sets. The sets are not merged: if the server has moved a little, their overlap may hold neither place.
+`TestAVaguerRejectionKeepsTheSharperDiscs` shows the fix, and `TestARejectionFromAnotherPlaceReplacesSharperDiscs` that a move still counts. No format changes. It costs up to three more judgements at each repeated REJECTED.
+A move that the later reports do not show looks like delay, so that server is judged by where it was, as it is when its later checks are INCONCLUSIVE. Only one set is kept, and the one with the larger circle may prove more against some border.
+
+**Left: another region and back,** found by the same tester. An edit to another region makes a rejection Overruled, and only its own border brings it back. So a new border and two edits end `outside`.
+The cure that was considered revives an Overruled rejection whenever its discs reject a check's border. That flags an honest server which really moved to another region and cannot be confirmed there, since its old discs are outside that region too.
+A rejection does not store its region, so a return cannot be told from such a move. Dropping the discs when the site changes would spare that server, but a cheater can edit the site as well. A sound fix stores the region with the rejection, which is a new format.
+`TestKnownAfterAnotherRegionAndBackAnyNewBorderEndsOutside` is expected to fail.

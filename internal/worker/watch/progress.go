@@ -109,12 +109,18 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64, border fu
 		f.removed(now).Take(v, f.excuses(now))
 		return nil
 	}
-	if f.memory(now).Proofs.RejudgedUnder(v.Asked.Border) {
+	m := f.memory(now)
+	earlier, _ := m.Proofs.Find(state.Outside)
+	repeats := len(earlier.Discs) > 0 && len(v.Discs) > 0 && m.Confirmation.AtMs < earlier.AtMs
+	if repeats || m.Proofs.RejudgedUnder(v.Asked.Border) {
 		drawn, err := border()
 		if err != nil {
 			return err
 		}
 		v.Rejects = func(discs []api.Circle) bool { return drawn != nil && rejects(drawn, discs) }
+		if repeats && drawn != nil && onlyVaguer(drawn, earlier.Discs, v.Discs) {
+			v.Discs = earlier.Discs
+		}
 	}
 	f.take(now, v)
 	return nil

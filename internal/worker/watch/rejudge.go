@@ -5,6 +5,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/version"
@@ -38,9 +39,21 @@ func (s *Service) borderOf(ctx context.Context, tenant string, rec *record.Recor
 
 // rejects reports whether reports with those discs prove a key outside a region.
 func rejects(r *region.Region, discs []api.Circle) bool {
+	return judgeDiscs(r, discs).Outcome == api.Rejected
+}
+
+// onlyVaguer reports whether later discs place a key less exactly than earlier ones, and do not show that it has moved.
+// A server can bring that about by adding delay, so they must not replace the earlier ones.
+func onlyVaguer(r *region.Region, earlier, later []api.Circle) bool {
+	was, is := judgeDiscs(r, earlier).Within, judgeDiscs(r, later).Within
+	return was != nil && is != nil && is.RadiusKm > was.RadiusKm &&
+		judgeDiscs(r, slices.Concat(earlier, later)).Reason != api.ReasonDiscsDisagree
+}
+
+func judgeDiscs(r *region.Region, discs []api.Circle) judge.Result {
 	in := judge.Input{Region: r, Speed: judge.DefaultSpeed}
 	for _, disc := range discs {
 		in.Valid = append(in.Valid, judge.Measurement{Position: geo.Point(disc.Centre), ErrorKm: disc.RadiusKm})
 	}
-	return judge.Judge(in).Outcome == api.Rejected
+	return judge.Judge(in)
 }

@@ -24,3 +24,11 @@ func TestKnownARejectionThatLapsedUnderAWideBorderIsNotJudgedAgain(t *testing.T)
 	standing := r.delayUnder(41.2)
 	knowntest.Fails(t, "outside-lapses", func(t require.TestingT) { require.Equal(t, "outside", standing) })
 }
+
+func TestKnownAfterAnotherRegionAndBackAnyNewBorderEndsOutside(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	require.Equal(t, "outside", r.delayUnder(41.2))
+	edits["another region and back"](r)
+	standing := r.delayUnder(41.3)
+	knowntest.Fails(t, "outside-lapses", func(t require.TestingT) { require.Equal(t, "outside", standing) })
+}

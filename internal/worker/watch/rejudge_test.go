@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/worker/watch/state"
 )
@@ -74,4 +75,30 @@ func (r *rig) storedDiscs() (counts []int) {
 		}
 	}
 	return counts
+}
+
+func TestAVaguerRejectionKeepsTheSharperDiscs(t *testing.T) {
+	sharp, vague := casper, casper
+	vague.access = 1200 * time.Microsecond
+	for name, attempts := range map[string][]attempt{"sharp first": {sharp, vague, vague}, "vague first": {vague, sharp}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.enrol("a")
+			for _, a := range attempts {
+				r.serve(interval)
+				require.Equal(t, api.Rejected, r.check("a", a))
+			}
+			assert.Equal(t, "outside", r.delayUnder(42))
+			assert.NotEqual(t, "outside", r.delayUnder(44), "the border was put right")
+		})
+	}
+}
+
+func TestARejectionFromAnotherPlaceReplacesSharperDiscs(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.serve(interval)
+	require.Equal(t, api.Rejected, r.check("a", attempt{at: &geo.Point{Lat: 42.1, Lon: -106.1}}))
+	assert.NotEqual(t, "outside", r.delayUnder(42.4))
 }

@@ -45,6 +45,7 @@ type Proof struct {
 	Border Hash     `json:"border,omitzero"`
 	Cited  Citation `json:"cited,omitzero"`
 	// Discs are those of its reports, by which it is judged against later borders. A removal drops them.
+	// It takes over those of the rejection before it, if its own are only vaguer.
 	Discs []api.Circle `json:"discs,omitempty"`
 }
 
