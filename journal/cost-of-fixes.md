@@ -51,4 +51,26 @@ Three more, with e50ab226, which encrypts the copy of each write and keeps less 
 
 The coordinators' median is 0.4% higher. In the one quiet pair, coordinators and replicas each took 2.4% more.
 
+Three more, with a212d8c7, which has every change to a check's path that 0.7.0 has:
+
+| | 217042ec | a212d8c7 |
+|---|---|---|
+| The cores' wait for their host, s | 16.4, 1.2, 1.2 | 2.0, 0.7, 2.8 |
+| Coordinators' CPU a check, µs | 1,047, 1,025, 1,027 | 1,026, 1,042, 1,037 |
+| Replicas' | 354, 428, 428 | 415, 440, 421 |
+| The wait at p99, ms | 394, 78, 82 | 86, 72, 89 |
+| Missed in a million | 318, 0, 0 | 0, 0, 0 |
+| Provable that were confirmed | 94.3, 98.8, 98.8% | 98.7, 96.8, 98.6% |
+
+The coordinators' median is 1% higher, and inside the first column's range.
+
+The same two played `cheaters` and `copies-and-liars` at full scale, in turn. Neither confirmed a cheater or missed a check. These are the shares of the provable that were confirmed.
+
+| | 217042ec | a212d8c7 |
+|---|---|---|
+| `cheaters` | 96.7, 94.0, 97.3% | 97.2, 94.6, 97.2% |
+| `copies-and-liars` | 98.4, 98.4, 98.3% | 98.4, 98.3, 96.3% |
+
+One run of each program in `cheaters`, and one of the release's in `copies-and-liars` and in `gameday`, lost two or three points. That was not traced.
+
 The costs in availability are in the changelog, and in [the binding proof](binding-proof.md).

@@ -10,7 +10,7 @@ The bugs that testers showed with scripts have files of the scripts' names in [b
 | 2 | A rollback while those who know are away | Part | [k2-witnesses-unreachable](bugs/k2-witnesses-unreachable.md), [k2-power-cut-two-disks](bugs/k2-power-cut-two-disks.md) |
 | 3 | A restore without marks | Part | [restore-without-marks](bugs/restore-without-marks.md) |
 | 4 | Two verdicts from copies or a stranded entry | Open | [k4-copied-majority](bugs/k4-copied-majority.md), [k4-stranded-entry](bugs/k4-stranded-entry.md) |
-| 5 | A clone's erasure | Part | [clone-of-stopped-ledger](bugs/clone-of-stopped-ledger.md) |
+| 5 | A clone's erasure | Part | [clone-of-stopped-ledger](bugs/clone-of-stopped-ledger.md), [clone-took-the-archive](bugs/clone-took-the-archive.md) |
 | 6 | A ruined backup's age | Part | [overwritten-backup](bugs/overwritten-backup.md) |
 | 7 | Changes succeed before `take-archive` | Part | [untaken-archive](bugs/untaken-archive.md) |
 | 8 | A force beside a leader | Fixed | [k8-force-beside-a-leader](bugs/k8-force-beside-a-leader.md) |
@@ -34,37 +34,37 @@ The bugs that testers showed with scripts have files of the scripts' names in [b
 | 26 | An extract lacks verdicts | Part | [extract-lacks-verdicts](bugs/extract-lacks-verdicts.md) |
 | 27 | A pack is altered before it is indexed | Open | [pack-altered-before-index](bugs/pack-altered-before-index.md) |
 | 28 | All clocks are wrong alike | Open | [all-clocks-ahead](bugs/all-clocks-ahead.md) |
-| 29 | `status` passes while checks fail | Open | [false-health](false-health.md) |
+| 29 | `status` passes while checks fail | Open | [status-passes-with-blocked-provers](bugs/status-passes-with-blocked-provers.md) |
 | 30 | An expired pack is called lost | Fixed | [expired-pack-reported-lost](bugs/expired-pack-reported-lost.md) |
 | 31 | Usage is short | Part | [usage-lacks-expired-verdicts](bugs/usage-lacks-expired-verdicts.md) |
 | 32 | Honest slots are signed as missed | Part | [udp-cuts-unnoticed](bugs/udp-cuts-unnoticed.md), [honest-slots-signed-as-lost](bugs/honest-slots-signed-as-lost.md) |
 | 33 | Dry runs, and a roll that undoes a drain | Fixed | [dry-run-passes-real-refuses](bugs/dry-run-passes-real-refuses.md), [killed-roll-leaves-drain](bugs/killed-roll-leaves-drain.md) |
 | 34 | Expired verdicts in stray packs | Fixed | [late-removal-after-clocks-ahead](bugs/late-removal-after-clocks-ahead.md) |
-| 35 | Servers are erased again by wrong dates | Open | [late-removal-after-clocks-ahead](bugs/late-removal-after-clocks-ahead.md) |
+| 35 | Servers are erased again by wrong dates | Part | [late-removal-after-clocks-ahead](bugs/late-removal-after-clocks-ahead.md) |
 | 36 | The index keeps hashes | Part | [late-index-upload](bugs/late-index-upload.md), [purged-pack-put-back](bugs/purged-pack-put-back.md) |
 | 37 | No list survives | Open | [no-list-survives](bugs/no-list-survives.md) |
 | 38 | A restore ignores the archive's revocations | Fixed | [recovery-ignores-archives-list](bugs/recovery-ignores-archives-list.md) |
-| 39 | Erased data stays in the bucket | Part | [late-put](bugs/late-put.md), [late-put-without-conditions](bugs/late-put-without-conditions.md) |
+| 39 | Erased data stays in the bucket | Open | [late-put](bugs/late-put.md), [store-hides-versions](bugs/store-hides-versions.md) |
 | 40 | Traces outlive an erasure | Open | [traces-outlive-erasure](bugs/traces-outlive-erasure.md) |
 | 41 | Erased data in side copies | Fixed | [erased-in-side-copies](bugs/erased-in-side-copies.md) |
 | 42 | Countries or a closure stay lost | Fixed | [late-closure](bugs/late-closure.md) |
 | 43 | An expiring admin makes a lasting key | Fixed | [expiring-admin-makes-lasting-key](bugs/expiring-admin-makes-lasting-key.md) |
 | 44 | A thief keeps a node's name | Fixed | [forged-certificate-renewed](bugs/forged-certificate-renewed.md) |
-| 45 | Revoked credentials go on working | Part | [expired-stays-connected](bugs/expired-stays-connected.md), [revoked-authority-returns](bugs/revoked-authority-returns.md) |
+| 45 | Revoked credentials go on working | Part | [expired-stays-connected](bugs/expired-stays-connected.md), [revoked-authority-returns](bugs/revoked-authority-returns.md), [revoked-where-unheard](bugs/revoked-where-unheard.md) |
 | 46 | A cloned prover reveals its key | Fixed | [cloned-prover-reveals-key](bugs/cloned-prover-reveals-key.md) |
 | 47 | A regulator sees other regions' erasures | Part | [feed-other-regions-erasures](bugs/feed-other-regions-erasures.md) |
-| 48 | The bucket is read or written with no key | Open | [pack-altered-before-index](bugs/pack-altered-before-index.md) |
+| 48 | The bucket is read or written with no key | Open | [read-without-a-key](bugs/read-without-a-key.md), [pack-altered-before-index](bugs/pack-altered-before-index.md) |
 | 49 | A lent key, two liars or a microwave link | A limit of timing | [default-rule](default-rule.md) |
 | 50 | Capacity falls | Part | [capacity-falls](bugs/capacity-falls.md) |
 | 51 | A rush of slow provers | Part | [slow-rush](bugs/slow-rush.md) |
 | 52 | Reads collapse | Part | [lookups-behind-polite-work](bugs/lookups-behind-polite-work.md) |
 | 53 | A full link on starved cores | Part | [full-link-on-starved-cores](bugs/full-link-on-starved-cores.md) |
 | 54 | A restart beside an absent replica | Open | [restart-needs-running-coordinators](bugs/restart-needs-running-coordinators.md) |
-| 55 | A returning coordinator waits | Open | [restart-needs-running-coordinators](bugs/restart-needs-running-coordinators.md) |
+| 55 | A returning coordinator waits | Fixed | [binding-proof](binding-proof.md) |
 | 56 | A restart with no witness | Open | [restart-without-witnesses](bugs/restart-without-witnesses.md) |
 | 57 | A mark that was given up | Fixed | [k57-given-up-mark-stops-the-ledger](bugs/k57-given-up-mark-stops-the-ledger.md) |
 | 58 | Agents pile up connections | Fixed | [abandoned-handshakes](bugs/abandoned-handshakes.md) |
-| 59 | Unsubmitted challenges | Part | [unsubmitted-refusals](bugs/unsubmitted-refusals.md) |
+| 59 | Unsubmitted challenges | Open | [unsubmitted-refusals](bugs/unsubmitted-refusals.md) |
 | 60 | A large TLS hello | Open | [big-hello-to-coordinators](bugs/big-hello-to-coordinators.md) |
 | 61 | A flood across cells | Part | [flood-across-cells](bugs/flood-across-cells.md) |
 | 62 | Stalls beside a silent peer | Fixed | [stalls-beside-a-silent-peer](bugs/stalls-beside-a-silent-peer.md) |
@@ -73,14 +73,14 @@ The bugs that testers showed with scripts have files of the scripts' names in [b
 | 65 | A long listing of versions | Fixed | [slow-version-listing](bugs/slow-version-listing.md) |
 | 66 | A restore on a clock that is behind | Part | [restore-on-a-clock-behind](bugs/restore-on-a-clock-behind.md) |
 | 67 | A verifier stays away | Fixed | [cut-verifier-stays-away](bugs/cut-verifier-stays-away.md) |
-| 68 | Handshakes from many addresses | Part | [handshakes-from-many-addresses](bugs/handshakes-from-many-addresses.md) |
+| 68 | Handshakes from many addresses | Open | [handshakes-from-many-addresses](bugs/handshakes-from-many-addresses.md) |
 | 69 | Five verifiers at the peak | Open, a target | [hot-verifiers](hot-verifiers.md) |
 | 70 | The peak's p99 | Open, a target | [peak-on-machines](peak-on-machines.md) |
 | 71 | A rolling restart misses checks | Open, a target | [rolling-verifiers](rolling-verifiers.md) |
 | 72 | The feed's speed | Open, a target | [bulk-reads](bulk-reads.md) |
 | 73 | A million servers | Open, a target | [million-servers](million-servers.md) |
 | 74 | The first `seq` | Fixed | [first-number-jumps](bugs/first-number-jumps.md) |
-| 75 | Work that grows with a fleet | Part | [fleet-work-grows](bugs/fleet-work-grows.md) |
+| 75 | Work that grows with a fleet | Part | [fleet-work-grows](bugs/fleet-work-grows.md), [lists-grow-for-ever](bugs/lists-grow-for-ever.md) |
 | 76 | Needless INCONCLUSIVE | Part | [only-the-centre-is-up](bugs/only-the-centre-is-up.md), [one-route-takes-a-verifier-out](bugs/one-route-takes-a-verifier-out.md) |
 | 77 | A finish needs every verifier | Fixed | [finish-needs-every-verifier](bugs/finish-needs-every-verifier.md) |
 | 78 | The step `race` failed | Probably Go's own bug | [race-detector-crash](bugs/race-detector-crash.md) |

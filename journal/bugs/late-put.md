@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each put.
 
-**Test.** `TestAPackIsPutOnAConditionUnlessTheStoreTakesNone`.
+**Test.** `TestAPackIsNeverPutWithoutItsCondition`.
