@@ -102,13 +102,14 @@ func testAHistoryIsNewOnlyToAClientThatKnowsNoMark(t *testing.T) {
 	n.Start()
 	audit(t, c)
 
-	rebuilt := cluster.NewClient(identity.Coordinator)
+	rebuilt, fresh := cluster.NewClient(identity.Coordinator), cluster.NewClient(identity.Coordinator)
 	time.Sleep(time.Second)
 	require.True(t, rebuilt.InNewHistory())
 	rebuilt.Require(before)
 	require.False(t, rebuilt.InNewHistory(), "it may have been put back to just after the restore, with the only replica of that time")
-	rebuilt.Require(c.Mark())
-	require.False(t, rebuilt.InNewHistory(), "a verifier's mark shows that this history has served")
+	require.True(t, fresh.InNewHistory())
+	fresh.Require(c.Mark())
+	require.False(t, fresh.InNewHistory(), "a verifier's mark shows that this history has served")
 
 	first, scout, alone := keeping(t, cluster, vfs.NewMem()), cluster.NewClient(identity.Coordinator), cluster.NewClient(identity.Coordinator)
 	time.Sleep(time.Second)

@@ -237,6 +237,10 @@ func TestALostProbeIsNoSlowAnswer(t *testing.T) {
 		h.open(h.demand())
 		assert.Zero(t, h.dataReport().Slow)
 		assert.Equal(t, 1, copies[1], "its address may be forged until it has answered")
+		assert.Equal(t, 2, copies[2])
+		for number, sent := range copies {
+			assert.LessOrEqual(t, sent, 2, "probe %d", number)
+		}
 	})
 }
 

@@ -16,6 +16,6 @@ Nothing in a file can show that no later one exists, and to compare it with the 
 
 That part has no fix. The file that a maker prepared last week is, byte for byte, the honest answer to a request of last week, and `verify` has only the file and its flags.
 Its own clock does not help, since an honest file must still pass years later. To require `--until` would only move the same trust to a flag, and stop every script that follows the manual of 0.6.0.
-`verify` prints when the extract ends. `TestKnownAnExtractThatWasMadeBeforeItWasAskedForPasses` shows it.
+`verify` prints when the extract ends.
 
 That at first refused an honest extract if the ledger's clock leapt between its checkpoint and its search, which the drill `clocks` found. The maker now takes a new checkpoint then: `TestAnExtractVerifiesThoughTheLedgersClockLeaptAsItBegan`.
