@@ -105,3 +105,30 @@ func TestKnownAnOvertakenCheckWhoseRepeatFailsIsNeverCompared(t *testing.T) {
 		knowntest.Fails(t, "slow-tab-clears-travel", func(t require.TestingT) { require.Contains(t, previous, overtaken.Token) })
 	})
 }
+
+func TestKnownSigningOutForgetsThePreviousVerdictWithoutAStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, want := newService(t), wager
+		want.SubjectKey, want.AnySubjectKey = &s.Verifiers[0].Key, false
+		// previousAfterSignOut returns what the second of two sessions has its first check compared with.
+		previousAfterSignOut := func(store evidence.PreviousStore) (previous string) {
+			for range 2 {
+				session, err := evidence.NewSession(evidence.SessionConfig{
+					Gate: &evidence.Gate{Keys: s.keys}, Wants: []evidence.Want{want}, NearKm: 500, Previous: store,
+					Check: func(_ context.Context, ask api.Ask) (*api.Verdict, error) {
+						previous = ask.Previous
+						return s.save(s.decided(recordtest.Denver, withDevice(recordtest.Denver))), nil
+					},
+				})
+				require.NoError(t, err)
+				_, err = session.Locate(t.Context(), homeAddress)
+				session.Close()
+				require.NoError(t, err)
+			}
+			return previous
+		}
+		require.NotEmpty(t, previousAfterSignOut(new(openStore)))
+		previous := previousAfterSignOut(nil)
+		knowntest.Fails(t, "sign-out-clears-travel", func(t require.TestingT) { require.NotEmpty(t, previous) })
+	})
+}

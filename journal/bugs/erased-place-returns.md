@@ -18,7 +18,7 @@ That left five ways back. A developer (a model) closed them later:
 | A restore that lost the erasure, or the verdict | The ledger writes the entry whenever it applies a lost erasure, and an erasure that finds no verdict leaves one too. |
 | Over 100,000 erasures in a day | The limit is gone. Replicas already keep more of each erasure in memory. |
 
-The first three need cluster version 3.
+The first three need cluster version 3. `TestKnownACheckThatEndsDuringAnErasureKeepsTheErasedPlaceUntilTheFinish` shows the second before that, and is expected to fail.
 
 **Wrong guess.** That the open check could be saved without its origin. The challenge's id covers the origin, and the reports sign the id.
 

@@ -18,3 +18,5 @@
 With one coordinator given up, the survivor and the rest hold just what they would if that coordinator had returned the verdicts and the proof had kept them. To set them aside [lost returned verdicts](stale-mark-sets-returned-verdicts-aside.md), so they are signed.
 
 **Tests.** `TestARestoreSetsAsideWhatAProofGaveUp` and `TestAForceDoesNotSignWhatAProofGaveUp`. `TestKnownWithoutItsCoordinatorAVerdictThatAProofGaveUpIsSigned` is expected to fail.
+
+So is `TestKnownARestoreSignsWhatAProofGaveUpThoughItsCoordinatorRuns`, for a leader that has packed the verdict and for marks that do not reach back.

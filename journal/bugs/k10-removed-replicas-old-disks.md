@@ -13,3 +13,5 @@
 **Cost.** As there.
 
 **Test.** `TestAFewVerifiersAreNoWitnessAgainstARollback`.
+
+`TestKnownTheOldDiskOfARemovedReplicaServesIfMostVerifiersKnowNoBetter` shows what is left, and is expected to fail.

@@ -18,3 +18,5 @@
 **Limits.** Only applied entries are compared. The survivor that restarts still shuts itself out, and its status still advises moving its data folder aside. The refusal says to erase nothing.
 
 **Tests.** `TestABackupOfEntriesThatWereGivenUpDoesNotPassForAShorterSurvivors`, `TestABackupDoesNotPassOverASurvivorWithLaterEntries` and `TestASurvivorThatMissedAProofIsNotReadBesideOneThatFollowedIt`.
+
+`TestKnownASurvivorWithTheLaterVerdictsShutsItselfOut` is expected to fail.

@@ -15,3 +15,5 @@
 **What is left.** One verifier is still enough where neither it nor the coordinator has any mark, since a recovered cluster must serve before its fleet is back. Disks from between a `recover` and its first answer are like that. Their replica saves nothing without its learners, if the plan has any.
 
 **Test.** `TestAHistoryIsNewOnlyToAClientThatKnowsNoMark`.
+
+`TestKnownARollbackToJustAfterARecoveryTakesOneVerifier` shows what is left, and is expected to fail.

@@ -22,7 +22,7 @@ The verdict's signed circle would be smaller to store, but it can reach into the
 
 **Left.** Any new border still ends a rejection that has no discs: one from before `upgrade finish`, or one whose server has been removed since. A removed server's memory must not tell where it was, because its name may be erased. Its tenant could also end the evidence by that erasure.
 A rejection that has lapsed under a border which may hold the server comes back only with its own border. Statements keep the incident, and list every border.
-`TestKnownAfterARemovalAnyNewBorderEndsOutside` and `TestKnownARejectionThatLapsedUnderAWideBorderIsNotJudgedAgain` are expected to fail.
+`TestKnownAnyNewBorderEndsARejectionFromBeforeTheFinish`, `TestKnownAfterARemovalAnyNewBorderEndsOutside` and `TestKnownARejectionThatLapsedUnderAWideBorderIsNotJudgedAgain` are expected to fail.
 
 **A fault of the third fix,** found by its tester (a model) on a cluster. A second REJECTED replaced the discs of the first, and a server can make that one vague by adding delay. A new border 630 km from the server then ended `outside`.
 A rejection now takes over the discs of the one that stands, if they give a smaller circle, no confirmation came between, and one place fits both sets. The sets are not merged: if the server has moved a little, their overlap may hold neither place.

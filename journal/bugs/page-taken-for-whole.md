@@ -22,3 +22,5 @@ The tester also passed a last page whose only sign was an offset in its own link
 The rule does not reach a ring in a private notation within a feature: properties may hold any text, and refusing unknown ones would refuse every published file. Both show in `internal/geo/region/known_test.go`.
 
 **Tests.** `TestAPageIsRefusedWhereverAndHoweverItSaysSo`, `TestOnlyABorderMayHaveUnknownWords` and `TestWhatServersSayOfAWholeAnswerIsUnderstood`.
+
+`TestKnownAPageWhoseOnlySignIsItsOwnURLIsTakenForWhole`, `TestKnownACountOfPagesIsTakenForACountOfFeatures` and `TestKnownAWholeAnswerOfAGeocoderIsRefusedForItsLimit` are expected to fail.

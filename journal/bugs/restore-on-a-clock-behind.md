@@ -15,3 +15,5 @@
 **What is left.** If nothing that a restore reads has that history, coordinators refuse the result, and it takes a second restore.
 
 **Tests.** Those in `restore_clock_test.go`, and seed 1 of `TestRandomOperations`.
+
+`TestKnownARestoreOnAClockThatIsBehindIsRefusedIfNoNoteIsLeft` shows what is left, and is expected to fail.

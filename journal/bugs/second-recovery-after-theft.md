@@ -14,6 +14,6 @@ Only `--archive-ca` stops that, and it still names the only authorities that cou
 **Not built.** Listing the checksums of what the first recovery fetched. The same overwrite would remove them.
 
 **What is left.** If the recovery key was replaced in between, it opens no keyring that trusts the old authority. The second recovery then needs `--archive-ca` with both `ca.pem`, and its refusal says so.
-The tester of this fix (a model) showed that on a cluster, where the refusal named `--ca`. The test below covers the advice, but not a replaced key.
+The tester of this fix (a model) showed that on a cluster, where the refusal named `--ca`. The test below covers the advice. `TestKnownASecondRecoveryFailsIfTheRecoveryKeyWasReplacedInBetween` has a replaced key, and is expected to fail.
 
 **Test.** `TestARecoveryUnderANewAuthorityIsRunAgainBeforeItsBackupIsWholeOnARealServer`.

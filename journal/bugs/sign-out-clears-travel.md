@@ -11,3 +11,5 @@
 **Cost.** A read and a write of the tenant's store for each check. A tenant must supply it, since coordinators hold nothing about a subject.
 
 **Test.** The cases about a sign-out and a store in `api/session-cases.json`, and `wager.test.ts`.
+
+**What is left.** A session that is given no store still forgets. `TestKnownSigningOutForgetsThePreviousVerdictWithoutAStore` is expected to fail.

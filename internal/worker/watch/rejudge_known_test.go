@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 )
 
 func TestKnownAfterARemovalAnyNewBorderEndsOutside(t *testing.T) {
@@ -30,5 +32,21 @@ func TestKnownAfterAnotherRegionAndBackAnyNewBorderEndsOutside(t *testing.T) {
 	require.Equal(t, "outside", r.delayUnder(41.2))
 	edits["another region and back"](r)
 	standing := r.delayUnder(41.3)
+	knowntest.Fails(t, "outside-lapses", func(t require.TestingT) { require.Equal(t, "outside", standing) })
+}
+
+func TestKnownAnyNewBorderEndsARejectionFromBeforeTheFinish(t *testing.T) {
+	standingIfRejectedAt := func(active version.Cluster) string {
+		store := catalogtest.NewAt(active)
+		r := rejectedInCasper(newRigOn(t, store))
+		require.NoError(t, r.storeNow(t.Context(), cobalt))
+		store.Finish()
+		_, err := r.Catalog.Sync(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "outside", r.state("a"))
+		return r.delayUnder(41.2)
+	}
+	require.Equal(t, "outside", standingIfRejectedAt(version.V3))
+	standing := standingIfRejectedAt(version.V2)
 	knowntest.Fails(t, "outside-lapses", func(t require.TestingT) { require.Equal(t, "outside", standing) })
 }
