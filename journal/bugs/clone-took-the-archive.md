@@ -14,3 +14,5 @@ A rehearsal's erasures were applied even with `--from-clone`.
 **What is left.** A copy that has taken the archive purges the archive's packs, and no later command brings that data back. A later history's revocations and holds are still taken unasked if it erased nothing, since they destroy no data. [A force before the copy is disowned](force-takes-a-copys-erasure.md) still applies its erasures.
 
 **Test.** `TestACopyThatTookTheArchiveErasesNothingOfTheLedgersUnasked`.
+
+`TestKnownWhatACloneThatTookTheArchivePurgedIsGone` shows the purge, and is expected to fail.

@@ -33,7 +33,7 @@ Two more ways were found by reading, and then shown in tests by a developer (a m
 
 - Histories are still ordered by the clocks of the machines that began them.
 - A running ledger takes no expiry with such numbers from the archive's list, and its next expiry makes up for that. Nor does one at cluster version 1 take such an erasure.
-- If the backup itself has dates from clocks that were ahead, those decide which enrolments are erased again: `TestKnownAServerThatWasEnrolledWhileClocksWereAheadIsNotErasedAgain`.
+- If the backup itself has dates from clocks that were ahead, those decide which enrolments are erased again: `TestKnownAServerThatWasEnrolledWhileClocksWereAheadIsNotErasedAgain` and `TestKnownAServerThatIsEnrolledAgainOnceClocksArePutRightIsRemoved`.
   An enrolment keeps only the date at which its name got its key. Telling that key's history from the date of a later edit was not built, since a wrong guess removes a live server.
 
 **Tests.** `TestALateRemovalCoversNoVerdictOfALaterHistory`, `TestALateRemovalCoversTheVerdictsOfItsOwnHistory`, `TestRemovalsNameTheHistoryOfTheirNumbers`,

@@ -11,3 +11,5 @@ If that failed `status`, the users of one tenant could stop a rolling restart, w
 Only a check from outside shows the fault. The alert on the confirmed share finds it where there is enough traffic.
 
 **Test.** `TestKnownStatusPassesWhileOnlyProversAreBlocked`, which is expected to fail.
+
+So is `TestKnownStatusPassesWithAProxyInFrontOfMostVerifiers`. A coordinator takes the address that most verifiers see for its own, as it must behind a NAT.
