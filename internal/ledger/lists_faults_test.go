@@ -122,13 +122,14 @@ func TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt(t *testing.
 		n.Archive = s.archive
 		n.Start()
 		time.Sleep(mostLost)
-		status, err := c.Status(patient(t))
-		require.NoError(t, err)
-		s.takeArchive(status.Members[0])
-		time.Sleep(mostLost)
+		s.takeWithoutRuling() // as if the ruling's signer had been revoked
+		retired, _ := s.archive.List(t.Context(), "retired-list-")
+		require.Empty(t, retired, "the erasure may be a clone's")
+		requireNoAnswer(t, c)
+		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
 		requireKeyRevoked(t, c)
 		require.Equal(t, 1, verdictsOfForgotten(t, c), "only the one from after the erasure")
-		retired, _ := s.archive.List(t.Context(), "retired-list-")
+		retired, _ = s.archive.List(t.Context(), "retired-list-")
 		require.NotEmpty(t, retired)
 
 		n.Wipe()

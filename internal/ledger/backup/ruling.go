@@ -49,7 +49,7 @@ func (c ListChoice) Rule(ctx context.Context, client *ledger.Client, leader ledg
 	}
 	lists, err := store.SurveyLists(ctx, archive, founding, leader.History, trust, func(h entry.History) (bool, error) { return h >= leader.History, nil })
 	if err == nil {
-		err = store.Unsettled(lists.Unverified, append(lists.Undecided, lists.Erasing...))
+		err = store.Unsettled(lists.Unverified, lists.Undecided)
 	}
 	if err != nil {
 		return lacking, err

@@ -26,8 +26,6 @@ type ListSurvey struct {
 	ToTake map[entry.History]*Note
 	// Unverified and Undecided describe the objects that need a ruling.
 	Unverified, Undecided []string
-	// Erasing names those of later histories that would remove verdicts, and have no ruling. They may be a rehearsal's.
-	Erasing []string
 	// spent names the objects of the ledger's own history that add nothing.
 	spent []string
 	// settled may be retired once ToTake is applied, and open must stay.
@@ -68,6 +66,7 @@ func SurveyLists(ctx context.Context, archive pack.Archive, founding uint64, own
 func (s *ListSurvey) add(history, ledgers entry.History, objects []*listObject, founding uint64, trust ListTrust) error {
 	own, later := history == ledgers, history > ledgers
 	var taken []*listObject
+	settledBefore := len(s.settled)
 	for _, o := range objects {
 		adds, err := o.adds(new(Note), trust)
 		switch cause := trust.Ruling.causeOf(o); {
@@ -85,15 +84,24 @@ func (s *ListSurvey) add(history, ledgers entry.History, objects []*listObject, 
 			s.settled, taken = append(s.settled, o.name), append(taken, o)
 		}
 	}
+	if later {
+		undecidedBefore := len(s.Undecided)
+		if err := s.noteErasing(taken, trust); err != nil {
+			return err
+		}
+		if len(s.Undecided) > undecidedBefore {
+			s.open, s.settled = append(s.open, s.settled[settledBefore:]...), s.settled[:settledBefore]
+			return nil
+		}
+	}
 	if len(taken) > 0 {
 		s.ToTake[history] = joinSound(taken, founding)
-	}
-	if later {
-		return s.noteErasing(taken, trust)
 	}
 	return nil
 }
 
+// noteErasing asks for a ruling on a later history's objects that would remove verdicts. They may be a rehearsal's,
+// and a ruling that said so ends when its signer is revoked.
 func (s *ListSurvey) noteErasing(taken []*listObject, trust ListTrust) error {
 	for _, o := range taken {
 		if o.fault != nil || trust.Ruling.causeOf(o) != "" {
@@ -104,7 +112,7 @@ func (s *ListSurvey) noteErasing(taken []*listObject, trust ListTrust) error {
 			return err
 		}
 		if lacking.Len() > 0 {
-			s.Erasing = append(s.Erasing, o.name)
+			s.Undecided = append(s.Undecided, o.name)
 		}
 	}
 	return nil
