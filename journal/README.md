@@ -4,7 +4,7 @@ Each file is one decision: the problem, the options with their numbers, the choi
 day, in the words of its day. [The docs](../README.md#documentation) describe the product as it is.
 
 [bugs/](bugs) has one file for each bug that is open, or was fixed in 0.5.0, 0.5.1 or 0.7.0, and for some of 0.6.0. The testers who found them were models.
-[One table](known-bugs-0.6.0.md) says what became of each bug that 0.6.0 admitted.
+[One table](known-bugs-0.6.0.md) says what became of each bug that 0.6.0 admitted, and [the last check](last-check-0.7.0.md) what was found before 0.7.0.
 
 ## Geometry and the rule
 

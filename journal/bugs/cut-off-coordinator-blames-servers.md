@@ -15,3 +15,5 @@ A server with data now has two slots and one interval, which is two intervals at
 **Cost.** With data and an interval under 10 s, a stopped server is flagged up to 5 s later. With slots of 5 s, a ledger that takes over 1 s to read refuses them, as an outage.
 
 **Tests.** `TestAnAskThatWasHeldUpElsewhereGetsTheChallengeOfItsSlot`, `TestAServerWithDataHasAnIntervalBeyondItsNextChallenge` and `TestStatementsAndFeedsTellWhatAgentsDidUnderRandomFaults`.
+
+**Open.** [In the last runs](../testers-scripts.md) of its script, on a busy machine, honest servers still had 3 and 5 missed slots, though no flag or incident. That was not traced, and has no test.
