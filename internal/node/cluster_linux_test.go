@@ -196,6 +196,16 @@ func (c *cluster) settled(args ...string) (code int, stdout, stderr string) {
 	}
 }
 
+// settledCall is settled for a call of the API. Only the refusal of a coordinator that is unsure of its verifiers is repeated.
+func settledCall(call func() error) error {
+	for deadline := time.Now().Add(patience); ; time.Sleep(tick) {
+		err := call()
+		if err == nil || !strings.Contains(err.Error(), roster.ErrGracePeriod.Error()) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func (c *cluster) must(args ...string) string {
 	c.t.Helper()
 	code, stdout, stderr := c.settled(args...)

@@ -195,7 +195,7 @@ func TestAVerifierThatCannotListenLearnsTheCorrection(t *testing.T) {
 	require.NoError(t, err)
 	defer taken.Close()
 	state.Spec.Address = c.host() + ":17402"
-	require.NoError(t, operator.For(c.client(c.AdminKey)).EditNode(t.Context(), state.Spec))
+	require.NoError(t, settledCall(func() error { return operator.For(c.client(c.AdminKey)).EditNode(t.Context(), state.Spec) }))
 	c.run("v1")
 	c.awaitHealth()
 }

@@ -132,7 +132,7 @@ func testNodesRotateTheirOwnKeysUnderLoad(t *testing.T) {
 
 	// The verifier takes longest, so the others do not wait their turn.
 	for _, name := range []string{"l1", "c1"} {
-		require.NoError(t, operator.For(c.client(c.AdminKey)).RotateNode(t.Context(), name))
+		require.NoError(t, settledCall(func() error { return operator.For(c.client(c.AdminKey)).RotateNode(t.Context(), name) }))
 	}
 	c.must("nodes", "rotate", "v1")
 	for _, n := range decoded[[]api.Node](c, "nodes", "list") {

@@ -24,7 +24,10 @@ func TestVerifiersJoinDrainAndRetire(t *testing.T) {
 	c.refused(3, "the ledger needs 1", "status", "l1")
 	c.refused(1, "no node", "status", "x*")
 	c.refused(1, "not a verifier", "verifiers", "drain", "c1", "--force")
-	_, err := operator.For(c.client(c.AdminKey)).Drain(t.Context(), false, "v1", "v2")
+	err := settledCall(func() error {
+		_, err := operator.For(c.client(c.AdminKey)).Drain(t.Context(), false, "v1", "v2")
+		return err
+	})
 	apitest.RequireProblem(t, err, api.CodeConflict)
 
 	c.must("verifiers", "drain", "v1")
