@@ -11,3 +11,5 @@
 **Cost.** `status` fails until `take-archive` is told again, and a new epoch can serve nobody until then. That history's revocations wait too.
 
 **Test.** `TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt` now takes the archive with no ruling first. Its later checks are the same, after the ruling that the command requires.
+
+**Open,** by a second reader's (a model's) reading, and not reproduced. After a force or a restore, `ReadArchivedList` joins the lists of all histories and ignores the ruling. So a clone's list that the bucket has kept would still be applied.
