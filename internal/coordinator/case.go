@@ -30,7 +30,7 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if err != nil {
 		return gathered{}, api.Refuse(api.CodeBadReport, "%v", err)
 	}
-	rec.UseNewestFormat(c.Catalog.Snapshot().Version())
+	rec.UseNewestFormat()
 	shape, err := c.Catalog.Shape(ctx, terms.Tenant, catalog.ShapeID(terms.RegionHash))
 	if err != nil {
 		return gathered{}, err

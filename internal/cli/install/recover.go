@@ -230,7 +230,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 		}
 		to.Succeeds = replicasCertificates(before)
 	}
-	encrypted, err := enrol.EncryptChanged(backedUp, keys, before.Version())
+	encrypted, err := enrol.EncryptChanged(backedUp, keys)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,8 @@ func TestARecoveryKeyThatIsReplacedDuringAnUpgradeIsShutOutAtItsFinish(t *testin
 		secret, after := keyring.NewRecoverySecret(), before.Clone()
 		after.Recovery, err = secret.Public()
 		require.NoError(t, err)
-		encrypted, err := EncryptChanged(before, after, version.V2)
+		after.NoteRecoveryKey(before) // as release 0.7.0 did at cluster version 2
+		encrypted, err := after.Encrypt()
 		require.NoError(t, err)
 		store := catalogtest.NewAt(version.V2)
 		r := &Registry{Catalog: catalog.New(store), Decrypt: secret.Open}

@@ -1,7 +1,6 @@
 package enrol
 
 import (
-	"cmp"
 	"net"
 	"slices"
 
@@ -37,7 +36,7 @@ func Edit(tx *catalog.Tx, spec api.NodeSpec) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(CheckEdit(node.Spec, spec), checkSupported(tx, spec)); err != nil {
+	if err := CheckEdit(node.Spec, spec); err != nil {
 		return err
 	}
 	for _, other := range Nodes.All(tx.Snapshot(), "") {

@@ -41,7 +41,7 @@ func putFounders(tx *catalog.Tx, nodes []Node, settings *catalog.Settings) {
 			coordinators = append(coordinators, &node)
 		}
 	}
-	metros := usualMetros(tx.Snapshot(), specs...)
+	metros := UsualMetros(tx.Snapshot(), specs...)
 	for _, node := range nodes {
 		node.Knows = knownBy(node.Role(), nil, coordinators)
 		Nodes.Put(tx, node.Spec.Name, node)

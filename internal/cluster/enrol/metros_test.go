@@ -74,7 +74,7 @@ func TestSuburbsAreOneMetroWhateverTheirNames(t *testing.T) {
 
 func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
 	trial := []api.NodeSpec{{Metro: "A", Address: "127.0.7.21:7402"}, {Metro: "B", Address: "localhost:7402"}, {Metro: "C", Address: "[::1]:7402"}}
-	book := usualMetros(catalog.New(catalogtest.New()).Snapshot(), trial...)
+	book := UsualMetros(catalog.New(catalogtest.New()).Snapshot(), trial...)
 	for _, spec := range trial {
 		require.Equal(t, spec.Metro, book.Of(spec.Metro))
 	}

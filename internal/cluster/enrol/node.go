@@ -159,7 +159,7 @@ func list(tx *catalog.Tx, node *Node, settings *catalog.Settings, newMachine boo
 	verifier.UDP, verifier.WebSocket, verifier.PeerUDP = spec.Address, spec.WebSocket, spec.PeerUDP
 	verifier.Country = spec.Country
 	verifier.Listing = catalog.PutListing(tx, api.Listing{
-		Verifier: spec.Name, Metro: usualMetros(tx.Snapshot(), spec).Of(spec.Metro), Position: spec.Position, ErrorKm: spec.ErrorKm,
+		Verifier: spec.Name, Metro: UsualMetros(tx.Snapshot(), spec).Of(spec.Metro), Position: spec.Position, ErrorKm: spec.ErrorKm,
 		Key: sig.PublicKey(node.PublicKey).String(),
 	}, tx.Now())
 	catalog.Verifiers.Put(tx, spec.Name, verifier)

@@ -131,7 +131,7 @@ func (v *view) after(p api.Proposal) *view {
 	if len(p.Run) == 0 {
 		return &left
 	}
-	return left.withMetros(enrol.MetrosAt(v.snapshot.Version(), v.snapshot, p.Run...))
+	return left.withMetros(enrol.UsualMetros(v.snapshot, p.Run...))
 }
 
 // withMetros returns the cluster once its verifiers in service are listed by the book.

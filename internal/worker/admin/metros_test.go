@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/cluster/enrol"
@@ -24,9 +23,9 @@ func verifierAt(quarter int, km float64) api.NodeSpec {
 }
 
 // viewAround has a region at the origin, and a verifier in service at each distance from it.
-func viewAround(t *testing.T, active version.Cluster, kms ...float64) *view {
+func viewAround(t *testing.T, kms ...float64) *view {
 	t.Helper()
-	c, v := catalog.New(catalogtest.NewAt(active)), &view{regions: []centred{{name: "R"}}}
+	c, v := catalog.New(catalogtest.New()), &view{regions: []centred{{name: "R"}}}
 	require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
 		for quarter, km := range kms {
 			spec := verifierAt(quarter, km)
@@ -40,14 +39,8 @@ func viewAround(t *testing.T, active version.Cluster, kms ...float64) *view {
 	return v
 }
 
-func TestAFinishThatWouldLeaveTooFewMetrosIsRefused(t *testing.T) {
-	assert.NoError(t, viewAround(t, version.V2, 10, 10, 200, 200).refuseJoiningMetros())
-	assert.ErrorContains(t, viewAround(t, version.V2, 10, 10, 10, 200).refuseJoiningMetros(),
-		`it would count "town1" as "town0", "town2" as "town0", which leaves too few metros for R`)
-}
-
 func TestAProposalIsWeighedByTheMetrosThatItWouldList(t *testing.T) {
-	v := viewAround(t, version.V3, 10, 200, 200, 200)
+	v := viewAround(t, 10, 200, 200, 200)
 	moved := []api.NodeSpec{verifierAt(1, 10), verifierAt(2, 10)}
 	assert.Empty(t, v.after(api.Proposal{Run: moved[:1]}).unsurrounded())
 	assert.Equal(t, []string{"R"}, v.after(api.Proposal{Run: moved}).unsurrounded())

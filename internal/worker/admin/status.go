@@ -69,7 +69,6 @@ func (s *service) status(r *web.Request) (any, error) {
 	}
 	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	v.Troubles = append(v.Troubles, v.tooOld()...)
-	v.Troubles = append(v.Troubles, v.unwatched(s.Catalog.SteadyMs())...)
 	v.FailureTolerance = v.failureTolerance()
 	v.showReleases()
 	return v.Status, nil
@@ -188,7 +187,6 @@ func (s *service) healthOf(ctx context.Context, spec api.NodeSpec) health {
 		h = health{CoordinatorStatus: api.CoordinatorStatus{Name: spec.Name, Problem: "does not answer"}}
 	}
 	h.Address = spec.Address
-	h.noteOldRelease()
 	return h
 }
 

@@ -54,42 +54,12 @@ func (s *service) raiseVersion(r *web.Request) error {
 	if err := awaitSupport(r.Context(), s.takeCensus); err != nil {
 		return err
 	}
-	_, err := r.Begin(func(tx *catalog.Tx) error { // This also refuses a key that has been revoked meanwhile.
-		v, err := s.lookAtVerifiers(tx.Snapshot())
-		if err != nil {
-			return err
-		}
-		return v.refuseJoiningMetros()
-	})
+	_, err := r.Begin(func(*catalog.Tx) error { return nil }) // This refuses a key that has been revoked meanwhile.
 	if err != nil {
 		return err
 	}
 	_, err = s.Replicas.RaiseVersion(r.Context(), version.Newest)
 	return err
-}
-
-// refuseJoiningMetros refuses a finish that would leave a region with too few metros, since there is no way back from it.
-// It counts every listed verifier, because those that are down or drained can return.
-func (v *view) refuseJoiningMetros() error {
-	before := *v
-	before.serving = v.listed
-	after := before.withMetros(enrol.MetrosAt(version.Newest, v.snapshot))
-	lost := newly(before.unsurrounded(), after.unsurrounded())
-	for _, held := range v.heldTenants() {
-		lost = held.add(lost, newly(held.view(&before, nil).unsurrounded(), held.view(after, nil).unsurrounded()))
-	}
-	if len(lost) == 0 {
-		return nil
-	}
-	var joins []string
-	for i, l := range before.serving {
-		if joined := after.serving[i].Metro; joined != l.Metro {
-			joins = append(joins, fmt.Sprintf("%q as %q", l.Metro, joined))
-		}
-	}
-	slices.Sort(joins)
-	return api.Refuse(api.CodeConflict, "the upgrade cannot be finished yet: it would count %s, which leaves too few metros for %s: first add a verifier in another metro",
-		some(slices.Compact(joins)), some(lost))
 }
 
 // A census is what the nodes have said of themselves.
@@ -223,12 +193,4 @@ func (v *view) tooOld() (troubles []api.NodeTrouble) {
 
 func tooOldFor(active version.Cluster) string {
 	return fmt.Sprintf("its release is too old for cluster version %d, which is active: install %s", active, version.Release)
-}
-
-// noteOldRelease completes the answer of a coordinator of 0.5.1, whose own report names no release.
-func (h *health) noteOldRelease() {
-	if own, found := h.Heard.Reports[h.Name]; found && own.Release == "" {
-		own.Release, own.Supports = h.Version, version.V1
-		h.Heard.Reports[h.Name] = own
-	}
 }

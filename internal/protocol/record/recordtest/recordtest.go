@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/pki/sig"
@@ -95,7 +94,7 @@ func (c *Colorado) Check(at geo.Point, edits ...func(*challenge.Terms)) record.C
 	}
 	rec := &record.Record{Challenge: challenge.New(terms)}
 	if c.Format == 0 {
-		rec.UseNewestFormat(version.Newest)
+		rec.UseNewestFormat()
 	} else if c.Format < challenge.CompactFormat {
 		rec.Challenge = InOlderFormat(c.Format, terms)
 	}

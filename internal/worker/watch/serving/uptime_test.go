@@ -110,7 +110,7 @@ func TestBeforeVersion2ALeapThatIsUndoneExcusesNoLaterTime(t *testing.T) {
 
 // An agent keeps to a coordinator that answers, and takes a refusal for full verifiers to no other.
 func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
-	for _, v := range []version.Cluster{version.V1, version.V2, version.Newest} {
+	for _, v := range []version.Cluster{version.Floor, version.Newest} {
 		r := newRigAt(t, v, 60)
 		r.two.unanswered = errUnforeseen
 		r.two.refusal = errFull
@@ -118,10 +118,7 @@ func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
 		require.NoError(t, r.two.Tick(t.Context()))
 		require.Error(t, r.two.unreachable)
 		r.endSlot()
-		whose := ""
-		if narrowExcuses.On(v) {
-			whose = r.web.Stamp
-		}
+		whose := r.web.Stamp
 		for range 3 {
 			r.untilMoment()
 			refusedMs := r.nowMs()
@@ -131,7 +128,7 @@ func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
 			}
 			r.pass(slowestBeat)
 			assert.True(t, covers(r.excuses(excuse.Refusing, whose), refusedMs))
-			assert.Equal(t, v != version.V1, covers(r.excuses(excuse.Down, r.db.Stamp), refusedMs))
+			assert.True(t, covers(r.excuses(excuse.Down, r.db.Stamp), refusedMs))
 			r.endSlot()
 		}
 		assert.Equal(t, v == version.V1, len(r.excuses(excuse.LostSlots, "")) > 0)
