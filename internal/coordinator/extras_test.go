@@ -280,33 +280,31 @@ func TestImpossibleTravelIsADoubtUntilTimeHasPassed(t *testing.T) {
 	})
 }
 
-func TestTravelGoesByTheDevicesDatesFromClusterVersion3(t *testing.T) {
+func TestTravelGoesByTheDevicesDates(t *testing.T) {
 	type fix struct {
 		kmNorth float64
 		age     time.Duration
 	}
 	for name, c := range map[string]struct {
 		first, second fix
-		doubts        [2]api.Doubt // by rule 3, and by rule 4
+		doubt         api.Doubt
 	}{
-		"a cached position": {fix{0, 0}, fix{111, 2 * time.Hour}, [2]api.Doubt{api.DoubtImpossibleTravel, api.DoubtDeviceStale}},
-		"an aircraft":       {fix{25, 110 * time.Second}, fix{0, 0}, [2]api.Doubt{api.DoubtImpossibleTravel, ""}},
-		"a jump":            {fix{60, 110 * time.Second}, fix{0, 0}, [2]api.Doubt{api.DoubtImpossibleTravel, api.DoubtImpossibleTravel}},
-		"120.5 s ahead":     {fix{0, 0}, fix{0, -121_500 * time.Millisecond}, [2]api.Doubt{"", api.DoubtDeviceStale}},
+		"a cached position": {fix{0, 0}, fix{111, 2 * time.Hour}, api.DoubtDeviceStale},
+		"an aircraft":       {fix{25, 110 * time.Second}, fix{0, 0}, ""},
+		"a jump":            {fix{60, 110 * time.Second}, fix{0, 0}, api.DoubtImpossibleTravel},
+		"120.5 s ahead":     {fix{0, 0}, fix{0, -121_500 * time.Millisecond}, api.DoubtDeviceStale},
 	} {
-		for i, active := range []version.Cluster{version.V2, version.V3} {
-			synctest.Test(t, func(t *testing.T) {
-				r := newRigOn(t, catalogtest.NewAt(active))
-				var claims *api.Claims
-				var token string
-				for _, f := range []fix{c.first, c.second} {
-					ask := r.askFrom(geo.Point{Lat: recordtest.Denver.Lat + f.kmNorth/geo.KmPerDegree, Lon: recordtest.Denver.Lon})
-					ask.Device.MeasuredAt, ask.Previous = time.Now().Add(-f.age), token
-					claims, token = r.prove(ask, home)
-				}
-				assert.Equal(t, []any{3 + i, c.doubts[i]}, []any{claims.Rule, claims.Doubt}, name)
-			})
-		}
+		synctest.Test(t, func(t *testing.T) {
+			r := newRigOn(t, catalogtest.NewAt(version.Floor))
+			var claims *api.Claims
+			var token string
+			for _, f := range []fix{c.first, c.second} {
+				ask := r.askFrom(geo.Point{Lat: recordtest.Denver.Lat + f.kmNorth/geo.KmPerDegree, Lon: recordtest.Denver.Lon})
+				ask.Device.MeasuredAt, ask.Previous = time.Now().Add(-f.age), token
+				claims, token = r.prove(ask, home)
+			}
+			assert.Equal(t, []any{4, c.doubt}, []any{claims.Rule, claims.Doubt}, name)
+		})
 	}
 }
 
@@ -355,17 +353,5 @@ func TestADevicesDateAndFlagsOnlyAddDoubts(t *testing.T) {
 			claims, _ = r.prove(ask, fibre)
 			assert.Equal(t, api.DecisionConfirmed, claims.Decision)
 		}
-	})
-}
-
-func TestExtraTermsBeginWithClusterVersion2(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := catalogtest.NewAt(version.V1)
-		r := newRigOn(t, store)
-		ask := r.askFrom(recordtest.Denver)
-		ask.Device.Flags = []api.DeviceFlag{api.FlagMocked}
-		assert.Equal(t, api.CodeConflict, r.refusal(ask))
-		store.Finish()
-		assert.Empty(t, r.refusal(ask))
 	})
 }

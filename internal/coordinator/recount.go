@@ -60,9 +60,7 @@ func (c *Coordinator) recountAll() {
 func (c *Coordinator) recount(p *pending) bool {
 	terms, now := &p.Record.Challenge, c.Ledger.Now()
 	saved, found, err := c.Ledger.Find(context.Background(), terms.ID)
-	sent, _ := errors.AsType[ledger.UnansweredError](p.result.Err)
-	// Without a tag, a rival's record may be equal, and only its time can show that.
-	if found && (p.Record.Tag != 0 || sent.Covers(saved.TimeMs)) && bytes.Equal(saved.Body, p.proposed) {
+	if found && bytes.Equal(saved.Body, p.proposed) { // A rival's record has another tag.
 		c.metrics.countVerdict(p.Record)
 	}
 	return found || errors.Is(err, ledger.ErrClosed) || now.Ms > terms.ExpiresMs()

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger"
 )
@@ -24,26 +23,22 @@ type silentLedger struct {
 
 func (l silentLedger) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
 	l.sent <- proposals
-	nowMs := l.Now().Ms
-	go done([]ledger.Result{{Err: ledger.UnansweredError{Err: context.DeadlineExceeded, FromMs: nowMs, ToMs: nowMs + 1000}}})
+	go done([]ledger.Result{{Err: ledger.UnansweredError{Err: context.DeadlineExceeded}}})
 }
 
 func TestASaveThatWasGivenUpIsCountedIfItMadeTheVerdict(t *testing.T) {
 	for name, c := range map[string]struct {
-		active  version.Cluster
 		change  func(*ledger.Saved)
 		counted float64
 	}{
-		"it was committed late":        {version.V1, func(*ledger.Saved) {}, 1},
-		"it was lost":                  {version.V1, func(s *ledger.Saved) { s.ID[0]++ }, 0},
-		"a later repeat was the first": {version.V1, func(s *ledger.Saved) { s.TimeMs += 2000 }, 0},
-		"it was a repeat":              {version.V1, func(s *ledger.Saved) { s.TimeMs -= 2000 }, 0},
-		"a rival was the first":        {version.V1, func(s *ledger.Saved) { s.Body = []byte("rival") }, 0},
-		"its tag arrived very late":    {version.V2, func(s *ledger.Saved) { s.TimeMs += 2000 }, 1},
-		"another tag was the first":    {version.V2, func(s *ledger.Saved) { s.Body[len(s.Body)-1]++ }, 0},
+		"it was committed late":     {func(*ledger.Saved) {}, 1},
+		"it was lost":               {func(s *ledger.Saved) { s.ID[0]++ }, 0},
+		"a rival was the first":     {func(s *ledger.Saved) { s.Body = []byte("rival") }, 0},
+		"its tag arrived very late": {func(s *ledger.Saved) { s.TimeMs += 2000 }, 1},
+		"another tag was the first": {func(s *ledger.Saved) { s.Body[len(s.Body)-1]++ }, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := newRigOn(t, catalogtest.NewAt(c.active))
+			r := newRigOn(t, catalogtest.New())
 			silent := silentLedger{r.ledger, make(chan []ledger.Proposal, 1)}
 			registry := prometheus.NewRegistry()
 			r.Ledger, r.metrics = silent, newMetrics(registry, r.admission)

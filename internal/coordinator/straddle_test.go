@@ -11,7 +11,7 @@ import (
 )
 
 func TestACheckThatStraddlesTheFinishOfAnUpgradeHasOneVerdict(t *testing.T) {
-	store := catalogtest.NewAt(version.V1)
+	store := catalogtest.NewAt(version.Floor)
 	r := newRigOn(t, store)
 	submit := func(s *api.Submission) *api.Verdict {
 		verdict, err := r.Submit(t.Context(), s)
@@ -21,13 +21,11 @@ func TestACheckThatStraddlesTheFinishOfAnUpgradeHasOneVerdict(t *testing.T) {
 	}
 	early, late := r.measure(), r.measure()
 	first := submit(early)
-	require.Equal(t, 2, first.Rule)
 
 	store.Finish()
 	_, err := r.Catalog.Sync(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, first, submit(early))
 	second := submit(late)
-	require.Equal(t, 3, second.Rule)
 	require.Equal(t, second, submit(late), "though the repeat drew another tag")
 }

@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
-	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/protocol/challenge"
 )
 
@@ -24,18 +22,6 @@ func TestAChallengeSaysIfItsVerdictsLifeWasCut(t *testing.T) {
 			assert.EqualValues(t, min(asked, 300), terms.FreshSeconds)
 			assert.Equal(t, told, issued.FreshSeconds)
 		}
-	})
-}
-
-func TestTheThirdRuleBeginsWithClusterVersion2(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := catalogtest.NewAt(version.V1)
-		r := newRigOn(t, store)
-		assert.EqualValues(t, []int{2, 4}, ruleAndFormat(r.submit(r.measure())))
-		open := r.measure()
-		store.Finish()
-		r.wait(0)
-		assert.EqualValues(t, []int{3, 5}, ruleAndFormat(r.submit(open)))
 	})
 }
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -10,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/notefile"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -22,6 +25,20 @@ func notesWithTheName(t *testing.T, cluster *ledgertest.Cluster) (count int) {
 	time.Sleep(100 * time.Millisecond) // for the last follower
 	for _, n := range cluster.Nodes {
 		count += len(packtest.Stored{}.AddFolder(t, n.Credentials, "/").Holding([]byte(forgotten)))
+	}
+	return count
+}
+
+// notesWithACopy counts the notes that have any byte of a copy, encrypted or not.
+func notesWithACopy(t *testing.T, cluster *ledgertest.Cluster) (count int) {
+	t.Helper()
+	time.Sleep(100 * time.Millisecond) // for the last follower
+	for _, n := range cluster.Nodes {
+		content, err := disklog.ReadFile(n.Credentials, "/"+replica.ProgressFile)
+		require.NoError(t, err)
+		if areas := content[len(content)-2*notefile.MostAttached:]; len(bytes.Trim(areas, "\x00")) > 0 {
+			count++
+		}
 	}
 	return count
 }
@@ -75,42 +92,27 @@ func TestADataFolderThatLacksOnlyTheLastWriteGetsItBack(t *testing.T) {
 
 func TestNoCopyOutlivesAnErasure(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 3, version.V2)
+		cluster := ledgertest.Start(t, 3)
 		c := cluster.Client()
 		for range 2 { // one for each slot
 			save(t, c, proposal(c, "north", forgotten))
 		}
-		require.Equal(t, 3, notesWithTheName(t, cluster))
+		require.Equal(t, 3, notesWithACopy(t, cluster))
 		remove(t, c, forgotten)
-		require.Zero(t, notesWithTheName(t, cluster))
-	})
-}
-
-func TestNotesCarryNoCopyUntilTheUpgradeIsFinished(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 3, version.V1)
-		c := cluster.Client()
-		save(t, c, proposal(c, "north", forgotten))
-		require.Zero(t, notesWithTheName(t, cluster))
-		_, err := c.RaiseVersion(patient(t), version.V2)
-		require.NoError(t, err)
-		save(t, c, proposal(c, "north", forgotten))
-		require.Equal(t, 3, notesWithTheName(t, cluster))
+		require.Zero(t, notesWithACopy(t, cluster))
 	})
 }
 
 // A save waits for the batch before it, and then for its own.
-func TestABatchTakesTheTimeOfOneSyncOnceNotesCarryCopies(t *testing.T) {
+func TestABatchTakesTheTimeOfOneSync(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		const sync = 100 * time.Millisecond
-		for active, syncs := range map[version.Cluster]float64{version.V1: 4, version.V2: 2} {
-			cluster := ledgertest.StartAt(t, 3, active)
-			for _, n := range cluster.Nodes {
-				slowSyncs(n, sync)
-				n.CredentialsSync.Store(int64(sync))
-			}
-			require.InDelta(t, syncs, float64(longestSave(t, cluster, 2*time.Second))/float64(sync), 0.3)
+		cluster := ledgertest.Start(t, 3)
+		for _, n := range cluster.Nodes {
+			slowSyncs(n, sync)
+			n.CredentialsSync.Store(int64(sync))
 		}
+		require.InDelta(t, 2, float64(longestSave(t, cluster, 2*time.Second))/float64(sync), 0.3)
 	})
 }
 

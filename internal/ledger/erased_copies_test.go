@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
@@ -17,11 +16,11 @@ import (
 
 func TestAStoppedReplicasCredentialsFolderHoldsNoVerdict(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 1, version.V2)
+		cluster := ledgertest.Start(t, 1)
 		save(t, cluster.Client(), proposal(cluster.Client(), "north", forgotten))
-		require.Equal(t, 1, notesWithTheName(t, cluster))
+		require.Equal(t, 1, notesWithACopy(t, cluster))
 		cluster.Nodes[0].Stop()
-		require.Zero(t, notesWithTheName(t, cluster))
+		require.Zero(t, notesWithACopy(t, cluster))
 	})
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
@@ -30,18 +29,12 @@ func setFree(free uint64, nodes ...*ledgertest.Node) {
 
 func TestFullDisksStopOnlyWrites(t *testing.T) {
 	t.Parallel()
-	const unannounced = "followers that cannot say so yet"
 	for name, fill := range map[string]func(*ledgertest.Cluster) []*ledgertest.Node{
 		"every disk":         func(c *ledgertest.Cluster) []*ledgertest.Node { return c.Nodes },
 		"all but the leader": (*ledgertest.Cluster).Followers,
-		unannounced:          (*ledgertest.Cluster).Followers,
 	} {
 		simtest.Run(t, name, func(t *testing.T) {
-			active := version.Newest
-			if name == unannounced {
-				active = version.V2
-			}
-			cluster := ledgertest.StartAt(t, 3, active)
+			cluster := ledgertest.Start(t, 3)
 			c := cluster.Client()
 			saved := save(t, c, proposal(c, "north", "ann"))
 			full := fill(cluster)

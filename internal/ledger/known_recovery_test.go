@@ -132,7 +132,7 @@ func TestKnownACoordinatorThatWasPutBackPassesForHeard(t *testing.T) {
 
 func TestKnownAnUpgradedClonesCredentialsRaiseTheRealClustersVersion(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 1, version.V1)
+		cluster := ledgertest.StartAt(t, 1, version.Floor)
 		clone, credentials := cluster.Twin(cluster.Nodes[0]), cluster.Authority.Issue(identity.Coordinator, "other")
 		cluster.Nodes[0].Stop()
 		clone.Start()

@@ -13,7 +13,6 @@ import (
 
 	"regioncheck/internal/base/knowntest"
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack/packtest"
@@ -62,19 +61,6 @@ func TestKnownACloneOfAStoppedLedgerDoesNotReplaceItsBackup(t *testing.T) {
 	})
 }
 
-func TestKnownTheBackupGoesOnAtOnceAfterARestartDuringAnUpgrade(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		s := shipper{ledgertest.NewAt(t, 1, version.V2), t, new(packtest.Archive)}.start()
-		time.Sleep(mostLost)
-		s.Nodes[0].ScrubEvery = time.Minute
-		s.restartWith(s.archive)
-		last := s.save("ann")
-		time.Sleep(mostLost)
-		backedUp := s.backedUp()
-		knowntest.Fails(t, "last-seconds-of-backup", func(t require.TestingT) { require.Equal(t, last.Seq, backedUp) })
-	})
-}
-
 func TestKnownDamageToTheBackupIsNoticedAtOnce(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 1)
@@ -112,44 +98,6 @@ func TestKnownNoRecoveryHasWhatAProofGaveUp(t *testing.T) {
 		tape, _ := s.fetch()
 		recovered := packtest.Stored{}.AddFolder(t, tape, "/backup")
 		knowntest.Fails(t, "proof-forks-the-backup", func(t require.TestingT) { require.Empty(t, recovered.Holding([]byte("given up"))) })
-	})
-}
-
-func TestKnownNoRevisionIsUsedAgainAfterARollbackDuringAnUpgrade(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		s := shipper{ledgertest.NewAt(t, 1, version.V2), t, new(packtest.Archive)}.start()
-		time.Sleep(mostLost)
-		putBack := copyMachines(s.Nodes...)
-		givenUp := changeOften(t, s.Client(), 50)
-		s.save("ann")
-		time.Sleep(mostLost)
-		s.Client().Close()
-		putBack()
-		time.Sleep(mostLost)
-		s.takeWithoutRuling()
-		later := changeOften(t, s.NewClient(identity.Coordinator), 1)
-		knowntest.Fails(t, "revisions-used-again", func(t require.TestingT) { require.Greater(t, later, givenUp) })
-	})
-}
-
-func TestKnownALedgerThatAnEarlierReleaseRestoredIsUpgradedWithoutItsArchive(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		s := shipper{ledgertest.NewAt(t, 1, version.V1), t, new(packtest.Archive)}.start()
-		s.save("ann")
-		n, tape := s.Nodes[0], backUp(t, s.Cluster)
-		n.Archive = nil // Like an earlier release, it then records no reading of the archive's list.
-		n.Wipe()
-		_, err := restore(t, tape, n)
-		require.NoError(t, err)
-		n.Start()
-		s.AwaitReady()
-		s.save("bob")
-		n.Stop()
-		n.Archive = s.archive
-		s.archive.Fault.Store(new(archiveIsDown))
-		n.Start()
-		_, err = s.NewClient(identity.Coordinator).Head(within(t, 2*mostLost), "north")
-		knowntest.Fails(t, "old-restore-needs-bucket", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

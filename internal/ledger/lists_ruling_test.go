@@ -10,13 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
-	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
@@ -270,18 +268,5 @@ func TestABackupThatRecordsNoArchiveWaitsForTheListToo(t *testing.T) {
 		requireNoAnswer(t, s.NewClient(identity.Coordinator))
 		s.archive.Fault.Store(nil)
 		s.requireRestricted()
-	})
-}
-
-func TestARestoredLedgerWaitsForTheListOnlyOnceDuringAnUpgrade(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		s := shipper{ledgertest.NewAt(t, 1, version.V1), t, new(packtest.Archive)}.start()
-		s.save(forgotten)
-		s.takeArchive(s.restoreFrom(backUp(t, s.Cluster)))
-		time.Sleep(mostLost)
-		s.Nodes[0].Stop()
-		s.archive.Fault.Store(new(archiveIsDown))
-		s.Nodes[0].Start()
-		require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))
 	})
 }

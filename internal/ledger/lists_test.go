@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
@@ -90,20 +89,6 @@ func TestACoordinatorPassesItsListOnBeforeItReadsARestoredCatalog(t *testing.T) 
 			require.Zero(t, verdictsOfForgotten(t, c))
 		})
 	}
-}
-
-func TestACoordinatorKeepsNoListWhileThePreviousReleaseMayRun(t *testing.T) {
-	simtest.Test(t, testACoordinatorKeepsNoListWhileThePreviousReleaseMayRun)
-}
-
-func testACoordinatorKeepsNoListWhileThePreviousReleaseMayRun(t *testing.T) {
-	cluster, disk := ledgertest.StartAt(t, 1, version.V1), vfs.NewMem()
-	setDays(t, cluster.Client(), true, "north", 2)
-	require.NoError(t, listing(t, cluster.Client(), disk).Load(patient(t)))
-	time.Sleep(time.Second)
-	names, err := disk.List("/")
-	require.NoError(t, err)
-	require.Empty(t, names)
 }
 
 func TestARestoredReplicaTakesErasuresAndNothingElseFromTheArchive(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
@@ -76,11 +75,6 @@ func TestNumbersDoNotJump(t *testing.T) {
 			n.Start()
 			require.Equal(t, []uint64{uint64(i + 1)}, saveAsNewcomer(t, cluster, "north"))
 		}
-	})
-	simtest.Run(t, "before the upgrade is finished", func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 3, version.V1)
-		copyMachines(cluster.Nodes...)()
-		require.Equal(t, []uint64{1}, saveAsNewcomer(t, cluster, "north"))
 	})
 }
 

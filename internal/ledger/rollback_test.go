@@ -59,17 +59,12 @@ func TestReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
 }
 
 func testReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
-	for _, c := range []struct {
-		replicas int
-		active   version.Cluster
-	}{{1, version.V1}, {3, version.V1}, {1, version.V2}, {3, version.V2}} {
-		cluster := ledgertest.StartAt(t, c.replicas, c.active)
+	for _, replicas := range []int{1, 3} {
+		cluster := ledgertest.Start(t, replicas)
 		rollBack := copyDisks(cluster.Nodes...)
 		p := proposal(cluster.Client(), "north", "ann")
 		first := save(t, cluster.Client(), p)
-		if c.active >= version.V2 { // The note would supply a single write.
-			save(t, cluster.Client(), proposal(cluster.Client(), "north", "bob"))
-		}
+		save(t, cluster.Client(), proposal(cluster.Client(), "north", "bob")) // The note would supply a single write.
 		cluster.Client().Close()
 		bringBack := copyDisks(cluster.Nodes...)
 		rollBack()

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -47,24 +46,14 @@ type save struct {
 	*batch
 	index int
 	// tried is set if an earlier request, whose answer never came, may have saved it.
-	tried *UnansweredError
+	tried bool
 }
 
 // An UnansweredError is that of a save which was sent and then given up. The ledger may have committed it, or may yet.
-type UnansweredError struct {
-	Err error
-	// Its requests were out between these times of the ledger.
-	FromMs, ToMs int64
-}
+type UnansweredError struct{ Err error }
 
 func (e UnansweredError) Error() string { return e.Err.Error() }
 func (e UnansweredError) Unwrap() error { return e.Err }
-
-// Covers reports whether a verdict of that time can have come from those requests.
-func (e UnansweredError) Covers(timeMs int64) bool {
-	const slackMs = 200 // for the way to the leader and back
-	return e.FromMs-slackMs <= timeMs && timeMs <= e.ToMs+slackMs
-}
 
 // The outbox holds saves until a sender takes them. Tenants take turns, so one's backlog does not hold up another's saves.
 type outbox struct {
@@ -220,7 +209,7 @@ func (c *Client) send() {
 	}
 	if err != nil {
 		if sent {
-			c.noteTried(saves, began)
+			noteTried(saves)
 		}
 		c.putBack(saves, len(request), err)
 		return
@@ -244,7 +233,7 @@ func (c *Client) send() {
 	keeping, cancel := context.WithTimeout(context.Background(), max(time.Until(until), leastPatience))
 	defer cancel()
 	if err := c.keep(keeping, mark); err != nil {
-		c.noteTried(saves, began)
+		noteTried(saves)
 		results = slices.Repeat([]Result{{Err: err}}, len(saves))
 	}
 	c.noteKept(saves, results)
@@ -254,11 +243,9 @@ func (c *Client) send() {
 	}
 }
 
-func (c *Client) noteTried(saves []save, began time.Time) {
-	nowMs := c.NowMs()
-	for i, s := range saves {
-		saves[i].tried = cmp.Or(s.tried, &UnansweredError{FromMs: nowMs - time.Since(began).Milliseconds()})
-		saves[i].tried.ToMs = nowMs
+func noteTried(saves []save) {
+	for i := range saves {
+		saves[i].tried = true
 	}
 }
 
@@ -293,11 +280,11 @@ func (c *Client) meters() [2]*meter.Meter { return [...]*meter.Meter{&c.admitted
 
 func (s save) finish(r Result) {
 	p := &s.proposals[s.index]
-	if s.tried != nil && (errors.Is(r.Err, context.DeadlineExceeded) || errors.Is(r.Err, entry.ErrMarkNotKept)) {
-		r.Err = UnansweredError{r.Err, s.tried.FromMs, s.tried.ToMs}
+	if s.tried && (errors.Is(r.Err, context.DeadlineExceeded) || errors.Is(r.Err, entry.ErrMarkNotKept)) {
+		r.Err = UnansweredError{r.Err}
 	}
 	r.Complete(p.Body)
-	if r.Saved.First || s.tried != nil && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {
+	if r.Saved.First || s.tried && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {
 		r.Saved.First, r.Saved.ID, r.Saved.Tenant, r.Saved.Body = true, p.ID, p.Tenant, p.Body
 	}
 	if s.results[s.index] = r; s.left.Add(-1) == 0 {

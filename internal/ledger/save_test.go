@@ -53,23 +53,19 @@ func testASaveThatIsSentNearTheEndOfItsLifeIsAwaited(t *testing.T) {
 	assert.NoError(t, (<-done)[0].Err)
 }
 
-func TestASaveThatIsGivenUpSaysWhenItMayHaveBeenMade(t *testing.T) {
-	simtest.Test(t, testASaveThatIsGivenUpSaysWhenItMayHaveBeenMade)
+func TestASaveThatIsGivenUpSaysThatItMayHaveBeenMade(t *testing.T) {
+	simtest.Test(t, testASaveThatIsGivenUpSaysThatItMayHaveBeenMade)
 }
 
-func testASaveThatIsGivenUpSaysWhenItMayHaveBeenMade(t *testing.T) {
+func testASaveThatIsGivenUpSaysThatItMayHaveBeenMade(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	client, leader := cluster.Client(), cluster.Leader()
 	save(t, client, proposal(client, "north", "ann"))
 	leader.Freeze()
 	defer leader.Thaw()
-	sentMs, done := client.NowMs(), make(chan []ledger.Result, 1)
+	done := make(chan []ledger.Result, 1)
 	client.SubmitUntil([]ledger.Proposal{proposal(client, "north", "bob")}, time.Now().Add(2*time.Second), func(r []ledger.Result) { done <- r })
-	var unanswered ledger.UnansweredError
-	require.ErrorAs(t, (<-done)[0].Err, &unanswered)
-	assert.GreaterOrEqual(t, unanswered.FromMs, sentMs-100)
-	assert.LessOrEqual(t, unanswered.FromMs, unanswered.ToMs)
-	assert.False(t, unanswered.Covers(client.NowMs()+1000))
+	require.ErrorAs(t, (<-done)[0].Err, new(ledger.UnansweredError))
 }
 
 func TestATenantsSaveDoesNotWaitBehindAnothersBacklog(t *testing.T) {

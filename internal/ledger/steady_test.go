@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
@@ -64,15 +63,5 @@ func TestSteadyTimeGoesOnThroughLeapsAndRestarts(t *testing.T) {
 		requireSteady()
 		starts := copied.Snapshot().Timeline().Starts()
 		require.GreaterOrEqual(t, starts[len(starts)-1].UnmeasuredMs, time.Minute.Milliseconds())
-	})
-}
-
-func TestNoStepIsRecordedThatTheLastReleaseCouldNotApply(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 3, version.V1)
-		stepClocks(cluster, 24*time.Hour)
-		snapshot, err := catalog.New(cluster.Client()).Sync(patient(t))
-		require.NoError(t, err)
-		require.Empty(t, snapshot.Timeline().Starts())
 	})
 }

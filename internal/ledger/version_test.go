@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
@@ -17,12 +18,12 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-// raised reports whether the catalog shows a version above the first.
+// raised reports whether the catalog shows a version above the floor.
 func raised(t *testing.T, c *ledger.Client) bool {
 	t.Helper()
-	rows, err := c.Scan(patient(t), ledger.Range{From: entry.VersionKey, To: entry.VersionKey + ledger.LastKey})
+	snapshot, err := catalog.New(c).Sync(patient(t))
 	require.NoError(t, err)
-	return len(rows.Entries) > 0
+	return snapshot.Version() > version.Floor
 }
 
 func TestFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
@@ -30,14 +31,14 @@ func TestFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
 }
 
 func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
-	cluster := ledgertest.NewAt(t, 3, version.V1)
+	cluster := ledgertest.NewAt(t, 3, version.Floor)
 	for _, n := range cluster.Nodes {
 		n.Window = smallWindow
 		n.Start()
 	}
 	cluster.AwaitReady()
 	c, operator, tape := cluster.Client(), cluster.NewClient(identity.Ledger), vfs.NewMem()
-	// 0.5.1 reads up to 3, 2 and 5, and refuses anything later.
+	// 0.7.0 reads up to 5, 4 and 7, and refuses anything later.
 	requireFormats := func(state, snapshot byte, manifest string) {
 		outgrow(t, cluster)
 		for _, n := range cluster.Nodes {
@@ -53,7 +54,7 @@ func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(content), `"version":`+manifest)
 	}
-	requireFormats(3, 2, "5")
+	requireFormats(5, 4, "7")
 	require.False(t, raised(t, c))
 
 	open := proposal(c, "north", "ann")
@@ -64,7 +65,7 @@ func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
 	emptied.Wipe()
 	emptied.Start()
 	cluster.AwaitReady()
-	requireFormats(5, 4, "7")
+	requireFormats(6, 5, "8")
 	require.True(t, raised(t, c))
 }
 
@@ -73,8 +74,8 @@ func TestOnlyARaiseToASupportedVersionChangesIt(t *testing.T) {
 }
 
 func testOnlyARaiseToASupportedVersionChangesIt(t *testing.T) {
-	c := ledgertest.StartAt(t, 1, version.V1).Client()
-	_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{entry.VersionKV(version.V2)}})
+	c := ledgertest.StartAt(t, 1, version.Floor).Client()
+	_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{entry.VersionKV(version.Newest)}})
 	require.ErrorIs(t, err, ledger.ErrInvalid)
 	_, err = c.RaiseVersion(patient(t), version.Newest+1)
 	require.ErrorIs(t, err, ledger.ErrInvalid)
@@ -86,14 +87,16 @@ func TestALedgerIsRaisedBeforeItAnswersANodeThatHasHeardOfALaterVersion(t *testi
 }
 
 func testALedgerIsRaisedBeforeItAnswersANodeThatHasHeardOfALaterVersion(t *testing.T) {
-	cluster := ledgertest.StartAt(t, 3, version.V1)
-	cluster.Authority.Version = version.V2
-	knowing := cluster.NewClient(identity.Coordinator)
-	rev, err := knowing.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "of version 2"}}})
+	cluster := ledgertest.StartAt(t, 3, version.Floor)
+	before, err := cluster.Client().Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "of the floor"}}})
 	require.NoError(t, err)
-	require.EqualValues(t, 2, rev, "the raise comes first")
+	cluster.Authority.Version = version.Newest
+	knowing := cluster.NewClient(identity.Coordinator)
+	rev, err := knowing.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "of the newest version"}}})
+	require.NoError(t, err)
+	require.Equal(t, before+2, rev, "the raise comes first")
 	require.True(t, raised(t, cluster.Client()))
-	require.Equal(t, version.V2, cluster.Client().Version())
+	require.Equal(t, version.Newest, cluster.Client().Version())
 }
 
 func TestARestoreRaisesTheVersionOnlyIfItIsToldTo(t *testing.T) {
@@ -101,14 +104,14 @@ func TestARestoreRaisesTheVersionOnlyIfItIsToldTo(t *testing.T) {
 }
 
 func testARestoreRaisesTheVersionOnlyIfItIsToldTo(t *testing.T) {
-	cluster, tape := ledgertest.StartAt(t, 1, version.V1), vfs.NewMem()
+	cluster, tape := ledgertest.StartAt(t, 1, version.Floor), vfs.NewMem()
 	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
-	for _, heard := range []version.Cluster{version.V1, version.V2} {
+	for _, heard := range []version.Cluster{version.Floor, version.Newest} {
 		to := backup.Target{FS: vfs.NewMem(), Dir: ledgertest.Dir, Replica: entry.Replica{Name: "l1"}, Version: heard}
 		to.Use = func(content *backup.Content, _ *backup.Target) error {
 			rows, err := content.Scan(t.Context(), ledger.Range{From: entry.VersionKey, To: entry.VersionKey + ledger.LastKey})
-			require.Len(t, rows.Entries, int(heard-version.V1))
+			require.Equal(t, entry.VersionKV(heard).Value, rows.Entries[0].Value)
 			return err
 		}
 		_, err := backup.Restore(t.Context(), tape, "/backup", to, quietly)

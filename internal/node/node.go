@@ -148,7 +148,11 @@ func (n *node) play(ctx context.Context, role func(context.Context) error) error
 		stop(cause)
 	}
 	n.Log.Info("starting", "role", n.id.Role, "version", version.String(), "listen", n.Listen)
-	if err := role(ctx); err != nil {
+	err := n.reachFloor(ctx)
+	if err == nil && ctx.Err() == nil {
+		err = role(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if tooOld, is := errors.AsType[version.TooOldError](context.Cause(ctx)); is {

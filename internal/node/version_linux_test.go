@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"testing"
@@ -47,7 +48,7 @@ func TestANodeThatIsTooOldStopsAndSaysWhy(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
 		err := node.Run(ctx, node.Config{Credentials: in.Credentials(name), Data: t.TempDir(), Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
-		require.ErrorContains(t, err, "cluster version 4 is active, and release "+version.Release+" supports only up to 3", name)
+		require.ErrorContains(t, err, fmt.Sprintf("cluster version %d is active, and release %s supports only up to %d", later, version.Release, version.Newest), name)
 	}
 
 	play("l1", host+":17400", func(conn net.Conn) { _, _ = conn.Write(append([]byte{byte(later + 5)}, make([]byte, 15)...)) })

@@ -65,7 +65,7 @@ func TestARecoveryServesTheLastBorderOrNone(t *testing.T) {
 	shapes := []*region.Region{circle(t, 4, 1, 0), circle(t, 4, 1, 1), circle(t, 4, 1, 2), circle(t, 30_000, 20, 3)}
 	var everLost bool
 	for seed := range uint64(60) {
-		rng, b := rand.New(rand.NewPCG(seed, 0)), newBorders(t, version.V2)
+		rng, b := rand.New(rand.NewPCG(seed, 0)), newBorders(t, version.Floor)
 		var large, want string
 		play := func(steps int) {
 			for range steps {
@@ -99,7 +99,7 @@ func TestARecoveryServesTheLastBorderOrNone(t *testing.T) {
 }
 
 func TestALostWithdrawalIsMadeAgainAsOne(t *testing.T) {
-	b := newBorders(t, version.V2)
+	b := newBorders(t, version.Floor)
 	b.upload(circle(t, 4, 1, 0))
 	b.upload(circle(t, 4, 1, 1))
 	b.store.Lose(t, b.withdraw)()
@@ -110,7 +110,7 @@ func TestALostWithdrawalIsMadeAgainAsOne(t *testing.T) {
 
 func TestALateListLeavesABorderThatWasUploadedSince(t *testing.T) {
 	for _, since := range []int{0, 2} { // The first is the backup's own.
-		b := newBorders(t, version.V2)
+		b := newBorders(t, version.Floor)
 		b.upload(circle(t, 4, 1, 0))
 		deliver := b.store.Lose(t, func() { b.upload(circle(t, 30_000, 20, 1)) })
 		b.store.Recover()
@@ -123,18 +123,12 @@ func TestALateListLeavesABorderThatWasUploadedSince(t *testing.T) {
 }
 
 func TestALostRegionIsNotServedFromASharedOne(t *testing.T) {
-	b := newBorders(t, version.V2)
+	b := newBorders(t, version.Floor)
 	putRegion(t, b.Catalog, "/r", circle(t, 4, 1, 0))
 	b.store.Lose(t, func() { b.upload(circle(t, 30_000, 20, 1)) })()
 	b.redo()
 	require.True(t, b.refused())
 	require.NoError(t, b.Snapshot().CheckRegion("b", "r"))
-}
-
-func TestNoBorderIsListedWhileThePreviousReleaseMayReadTheLists(t *testing.T) {
-	b := newBorders(t, version.V1)
-	b.upload(circle(t, 4, 1, 0))
-	require.False(t, b.store.Saved[0].AwaitsList())
 }
 
 func TestABorderFromBeforeTheUpgradeOutlastsARestore(t *testing.T) {

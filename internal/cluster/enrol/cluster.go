@@ -75,7 +75,8 @@ func (r *Registry) cluster(s *catalog.Snapshot, role identity.Role) (Cluster, er
 	}
 	next := &board{of: s, byRole: map[identity.Role]Cluster{}, coordinators: WithRole(s, identity.Coordinator)}
 	for _, reader := range []identity.Role{identity.Verifier, identity.Coordinator, identity.Ledger} {
-		c, err := Describe(reader, s.Version(), settings.Speed, keys, specs)
+		// A stopped ledger from before the floor is being raised to it.
+		c, err := Describe(reader, max(s.Version(), version.Floor), settings.Speed, keys, specs)
 		if err != nil {
 			return c, err
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/geo"
@@ -40,9 +39,9 @@ func TestAMetroIsListedInOneSpelling(t *testing.T) {
 }
 
 // listedMetros founds a fleet along a meridian, with each verifier that many km north, and returns its listings' metros.
-func listedMetros(t *testing.T, active version.Cluster, kmNorth map[string]float64) (listed []string) {
+func listedMetros(t *testing.T, kmNorth map[string]float64) (listed []string) {
 	t.Helper()
-	c := catalog.New(catalogtest.NewAt(active))
+	c := catalog.New(catalogtest.New())
 	var nodes []Node
 	for metro, km := range kmNorth {
 		spec := api.NodeSpec{Name: fmt.Sprint("v", len(nodes)), Role: "verifier", Metro: metro, Position: api.Point{Lat: km / geo.KmPerDegree}}
@@ -63,13 +62,12 @@ func listedMetros(t *testing.T, active version.Cluster, kmNorth map[string]float
 
 func TestNearbyMetrosThatShareAWordAreOne(t *testing.T) {
 	fleet := map[string]float64{"Denver": 0, "Denver, CO": 6, "Greater DENVER": 12, "Pueblo, CO": 170}
-	require.Equal(t, []string{"Denver", "Pueblo, CO"}, listedMetros(t, version.V3, fleet))
-	require.Len(t, listedMetros(t, version.V2, fleet), 4)
+	require.Equal(t, []string{"Denver", "Pueblo, CO"}, listedMetros(t, fleet))
 }
 
 func TestSuburbsAreOneMetroWhateverTheirNames(t *testing.T) {
 	fleet := map[string]float64{"Denver": 0, "Aurora": 6, "Englewood": 12, "Longmont": 50}
-	require.Equal(t, []string{"Aurora", "Longmont"}, listedMetros(t, version.V3, fleet))
+	require.Equal(t, []string{"Aurora", "Longmont"}, listedMetros(t, fleet))
 }
 
 func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
@@ -81,5 +79,5 @@ func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
 }
 
 func TestATownBetweenTwoMetrosDoesNotMakeThemOne(t *testing.T) {
-	require.Equal(t, []string{"Boulder", "Denver"}, listedMetros(t, version.V3, map[string]float64{"Denver": 0, "Broomfield": 18, "Boulder": 30}))
+	require.Equal(t, []string{"Boulder", "Denver"}, listedMetros(t, map[string]float64{"Denver": 0, "Broomfield": 18, "Boulder": 30}))
 }

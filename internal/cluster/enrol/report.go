@@ -1,7 +1,6 @@
 package enrol
 
 import (
-	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
@@ -40,7 +39,7 @@ func (r Report) Query() string {
 
 // ReportIn returns the report in a check-in's query.
 func ReportIn(query url.Values) Report {
-	supports, _ := strconv.ParseUint(query.Get("supports"), 10, 8) // 0.5.1 does not say.
+	supports, _ := strconv.ParseUint(query.Get("supports"), 10, 8)
 	return Report{
 		Coordinators: query["knows"], Start: Start{Run: query.Get("run"), Found: query.Get("found")},
 		Failing: query.Get("failing"), Release: query.Get("release"), Supports: version.Cluster(supports),
@@ -49,7 +48,7 @@ func ReportIn(query url.Values) Report {
 
 // kept returns what a coordinator keeps in memory. It stops a node from filling a coordinator's memory, or an operator's terminal, with its own inventions.
 func (r Report) kept() Report {
-	return Report{Failing: printable(r.Failing, 300), Release: cmp.Or(printable(r.Release, 40), version.Unnamed), Supports: max(r.Supports, version.V1)}
+	return Report{Failing: printable(r.Failing, 300), Release: printable(r.Release, 40), Supports: r.Supports}
 }
 
 func printable(text string, most int) string {

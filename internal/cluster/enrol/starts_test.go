@@ -7,33 +7,30 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 )
 
 func TestTwoStartsOnOneCopyOfAFolderAreNoticed(t *testing.T) {
-	for _, active := range []version.Cluster{version.V1, version.V2} {
-		r := &Registry{Catalog: catalog.New(catalogtest.NewAt(active))}
-		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-			Nodes.Put(tx, "l1", Node{Spec: api.NodeSpec{Name: "l1", Role: "ledger"}})
-			return nil
-		}))
-		for _, step := range []struct {
-			Start
-			loses bool
-		}{
-			{Start{"first", "a"}, false},
-			{Start{"first", "a"}, false},
-			{Start{"second", "a"}, true},
-			{Start{"second", "a"}, true},
-			{Start{"third", "b"}, false},
-			{Start{}, false},
-			{Start{"fourth", "a"}, false},
-		} {
-			r.noteStart(t.Context(), "l1", ReportIn(queryOf(t, Report{Start: step.Start})).Start)
-			require.Equal(t, step.loses && active == version.V2, LosesNotes(r.Catalog.Snapshot(), "l1"), "%+v", step)
-		}
+	r := &Registry{Catalog: catalog.New(catalogtest.New())}
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		Nodes.Put(tx, "l1", Node{Spec: api.NodeSpec{Name: "l1", Role: "ledger"}})
+		return nil
+	}))
+	for _, step := range []struct {
+		Start
+		loses bool
+	}{
+		{Start{"first", "a"}, false},
+		{Start{"first", "a"}, false},
+		{Start{"second", "a"}, true},
+		{Start{"second", "a"}, true},
+		{Start{"third", "b"}, false},
+		{Start{}, false},
+		{Start{"fourth", "a"}, false},
+	} {
+		r.noteStart(t.Context(), "l1", ReportIn(queryOf(t, Report{Start: step.Start})).Start)
+		require.Equal(t, step.loses, LosesNotes(r.Catalog.Snapshot(), "l1"), "%+v", step)
 	}
 }
 

@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 )
 
 // afterLoss lets a verifier's clock lose so much during a check whose roll call takes trip, and returns what is held against it.
 func afterLoss(t *testing.T, loss, trip time.Duration, byDatagram bool) api.Discard {
 	t.Helper()
-	r := newUDPRig(t, version.V3)
+	r := newUDPRig(t)
 	if !byDatagram {
 		r.setSender(nil)
 	}

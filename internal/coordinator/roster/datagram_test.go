@@ -19,11 +19,11 @@ type udpRig struct {
 	calls map[*fake][]wire.RollPacket // that each has been sent
 }
 
-func newUDPRig(t *testing.T, active version.Cluster) *udpRig {
+func newUDPRig(t *testing.T) *udpRig {
 	t.Helper()
 	r := &udpRig{newRig(t, 5), map[*fake][]wire.RollPacket{}}
 	r.cfg.Identity = new(identity.Identity)
-	r.cfg.Identity.Version.Hear(active)
+	r.cfg.Identity.Version.Hear(version.Newest)
 	r.setSender(func(out []datagram) {
 		for _, d := range out {
 			call, _ := wire.ParseRollPacket(d.packet(), wire.KindRollCall)
@@ -72,7 +72,7 @@ var (
 )
 
 func TestADatagramIsASignOfLifeOnlyIfItAnswersALaterCall(t *testing.T) {
-	r := newUDPRig(t, version.V2)
+	r := newUDPRig(t)
 	f := r.fleet[0]
 	first, second := r.call(v0), r.call(v0)
 	require.Len(t, r.calls[f], 2, "no call is held back")
@@ -87,7 +87,7 @@ func TestADatagramIsASignOfLifeOnlyIfItAnswersALaterCall(t *testing.T) {
 	future.Round++
 	r.reply(f.status.PassKey, future)
 	require.Nil(t, second(), "a call that was never made")
-	other := newUDPRig(t, version.V2)
+	other := newUDPRig(t)
 	other.call(v0)
 	other.call(v0)
 	r.reply(f.status.PassKey, other.lastCall(other.fleet[0]))
@@ -98,7 +98,7 @@ func TestADatagramIsASignOfLifeOnlyIfItAnswersALaterCall(t *testing.T) {
 }
 
 func TestAStallThatADatagramTellsOfOutlastsAnOlderBeat(t *testing.T) {
-	r := newUDPRig(t, version.V2)
+	r := newUDPRig(t)
 	f := r.fleet[0]
 	lease, older := r.lease(f), r.nextBeat(f)
 	r.call(v0)
@@ -112,7 +112,7 @@ func TestAStallThatADatagramTellsOfOutlastsAnOlderBeat(t *testing.T) {
 }
 
 func TestOnlyItsOwnAnswerSaysWhenAnExchangeBegan(t *testing.T) {
-	r := newUDPRig(t, version.V2)
+	r := newUDPRig(t)
 	f := r.fleet[0]
 	news := r.call(Callee{Name: "v0", AskBegan: true})
 	answer := r.lastCall(f)
@@ -127,7 +127,7 @@ func TestOnlyItsOwnAnswerSaysWhenAnExchangeBegan(t *testing.T) {
 }
 
 func TestALostCallIsRepeatedAndThenGoesOnTheStream(t *testing.T) {
-	r := newUDPRig(t, version.V2)
+	r := newUDPRig(t)
 	f := r.fleet[0]
 	news := r.call(v0)
 	r.sweepFor(sweepEvery)
@@ -145,17 +145,9 @@ func TestALostCallIsRepeatedAndThenGoesOnTheStream(t *testing.T) {
 	require.False(t, f.readCalls(), "UDP works again")
 }
 
-func TestUnderVersion1TheRollIsCalledOnTheStream(t *testing.T) {
-	r := newUDPRig(t, version.V1)
-	news := r.call(v0)
-	r.beat(r.fleet[0])
-	require.Empty(t, r.calls)
-	require.Equal(t, &Attendance{}, news())
-}
-
 func TestAVerifierIsLateOnlyWellAfterItsAnswerWasDue(t *testing.T) {
 	for lag, patience := range map[time.Duration]time.Duration{0: lateAfter, lateAfter: 2 * lateAfter, time.Second / 2: farLimit + lateAfter} {
-		r := newUDPRig(t, version.V2)
+		r := newUDPRig(t)
 		for range 3 {
 			r.fleet[0].trips.add(lag, r.clock)
 		}
@@ -173,7 +165,7 @@ func TestAVerifierIsLateOnlyWellAfterItsAnswerWasDue(t *testing.T) {
 }
 
 func TestADatagramHidesNoCutBehindTheCoordinatorsStall(t *testing.T) {
-	r := newUDPRig(t, version.V2)
+	r := newUDPRig(t)
 	f := r.fleet[0]
 	lease, buffered := r.lease(f), r.nextBeat(f)
 	r.clock += 10 * time.Second // The verifier is cut off meanwhile, and TCP has yet to notice the healing.
@@ -186,7 +178,7 @@ func TestADatagramHidesNoCutBehindTheCoordinatorsStall(t *testing.T) {
 }
 
 func TestAReplayedAnswerSaysNothingOfTheRoute(t *testing.T) {
-	r := newUDPRig(t, version.V2)
+	r := newUDPRig(t)
 	f := r.fleet[0]
 	r.call(v0)
 	old := r.lastCall(f)

@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/beat"
-	"regioncheck/internal/protocol/wire"
 )
 
 // newRestingRig returns a fleet of 200, and those of it that have just begun a rest.
@@ -70,19 +68,6 @@ func TestALostSentinelIsReplaced(t *testing.T) {
 		}
 	}
 	require.Equal(t, 1, awake)
-}
-
-func TestNothingRestsBeforeTheUpgradeIsFinished(t *testing.T) {
-	r := newRig(t, 2*sentinels)
-	r.cfg.Identity = new(identity.Identity)
-	for _, f := range r.fleet {
-		require.False(t, r.allowsRest(f))
-		lease, _ := f.LeaseForTest()
-		hello := wire.Packet{SubjectKey: f.status.Key}
-		hello.Pass = lease.Pass(hello.Challenge, hello.SubjectKey, true, 0, time.Second)
-		pass, ok := lease.Issuer.Open(&hello, lease.Run)
-		require.True(t, ok && !pass.Test)
-	}
 }
 
 func TestAShortStallCallsNoVerifierThatIsAtRest(t *testing.T) {

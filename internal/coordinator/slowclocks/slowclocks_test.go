@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/coordinator/roster"
@@ -77,16 +76,5 @@ func TestAFindingBindsAllUntilAnyCoordinatorSeesTheClockMended(t *testing.T) {
 		require.Equal(t, []string{"v1"}, newcomer.slowAfter(2*clearAfter), "time alone clears nothing")
 		newcomer.seesItKeepTime.Store(true)
 		require.Empty(t, newcomer.slowAfter(time.Second))
-	})
-}
-
-func TestNoFindingIsSavedBeforeTheUpgradeIsFinished(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := catalogtest.NewAt(version.V2)
-		c := start(t, store)
-		c.proves.Store(true)
-		require.Empty(t, c.slowAfter(2*renewAfter))
-		store.Finish()
-		require.Equal(t, []string{"v1"}, c.slowAfter(time.Second))
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
@@ -119,9 +118,6 @@ func (s *Spreader) sync(ctx context.Context, p peer) {
 	for ctx.Err() == nil {
 		var answer synced
 		err := s.caller.Post(ctx, p.address, syncPath, struct{}{}, &answer)
-		if codeOf(err) == api.CodeNotFound {
-			err = s.syncEarlier(ctx, p.address, &answer)
-		}
 		if err == nil && answer.Name == p.name {
 			return
 		}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 )
 
@@ -16,7 +15,7 @@ func Replica(m ledger.Member, leader string) api.ReplicaStatus {
 		Lag: m.Lag, Verdicts: m.Verdicts, DiskBytes: m.DiskBytes, ArchiveProblem: m.ArchiveProblem,
 	}
 	if m.Up {
-		status.Version = cmp.Or(m.Release, version.Unnamed)
+		status.Version = m.Release
 	}
 	switch {
 	case !m.Up:

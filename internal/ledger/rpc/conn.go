@@ -5,6 +5,7 @@ package rpc
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -160,16 +161,16 @@ func (c *Conn) Read() (Frame, error) { return readFrame(c.reader, c.known) }
 // An OtherVersionError says that the peer speaks a version of the protocol that this program does not.
 type OtherVersionError struct{ Version byte }
 
-func (e OtherVersionError) Error() string {
-	if tooOld := e.Unwrap(); tooOld != nil {
-		return tooOld.Error()
-	}
-	return fmt.Sprintf("the peer speaks version %d of the ledger's protocol: upgrade the cluster to 0.5.1 first", e.Version)
+func (e OtherVersionError) Error() string { return e.Unwrap().Error() }
+
+// Unwrap returns a version.TooOldError if the peer's version is a later one, and otherwise a version.UnfinishedError.
+func (e OtherVersionError) Unwrap() error {
+	return cmp.Or(e.cluster().Check(), e.cluster().CheckFloor())
 }
 
-// Unwrap returns a version.TooOldError if the peer's version is a later one.
-func (e OtherVersionError) Unwrap() error {
-	return version.Cluster(max(e.Version, protocolOffset) - protocolOffset).Check()
+// cluster takes a protocol from before cluster versions for the first of those.
+func (e OtherVersionError) cluster() version.Cluster {
+	return max(version.Cluster(max(e.Version, protocolOffset)-protocolOffset), version.V1)
 }
 
 // versionOf reads the version from the first byte of a frame. Version 4 sent a Zstandard stream, whose first byte is fixed.

@@ -49,8 +49,9 @@ func TestAPeerOfAnotherReleaseIsNamedByItsVersion(t *testing.T) {
 	require.NoError(t, err)
 	noise := make([]byte, headerSize)
 	rand.Read(noise)
+	const later = byte(version.Newest+1) + protocolOffset
 	for protocol, sent := range map[byte][]byte{
-		3: append([]byte{3}, noise...), 4: compressor.EncodeAll(noise, nil), 9: append([]byte{9}, noise...),
+		3: append([]byte{3}, noise...), 4: compressor.EncodeAll(noise, nil), later: append([]byte{later}, noise...),
 	} {
 		near, far := net.Pipe()
 		go func() { _, _ = near.Write(sent) }()

@@ -134,6 +134,9 @@ func (l *Link) connect(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := l.id.Version.Active().CheckFloor(); err != nil { // A command can have the credentials of such a cluster.
+			return err
+		}
 		if f.Kind != KindAnnouncement {
 			l.deliver(s, f)
 			continue

@@ -18,13 +18,11 @@ import (
 func TestAVerifierTellsOfATimeInWhichItReachedNoCoordinatorsMachine(t *testing.T) {
 	const outage = 5 * time.Second
 	for name, c := range map[string]struct {
-		active  version.Cluster
 		refuses string
 		cut     bool
 	}{
-		"both are silent":        {version.V3, "", true},
-		"one is only down":       {version.V3, "b", false},
-		"0.6.0 may be listening": {version.V2, "", false},
+		"both are silent":  {"", true},
+		"one is only down": {"b", false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began, listeners := time.Now(), map[string]*listener{"a": {}, "b": {}}
@@ -32,7 +30,7 @@ func TestAVerifierTellsOfATimeInWhichItReachedNoCoordinatorsMachine(t *testing.T
 				Identity: new(identity.Identity), Coordinators: []string{"a", "b"}, Log: slog.New(slog.DiscardHandler),
 				Status: func() Status { return Status{Run: 1, Clock: time.Since(began)} },
 			}
-			cfg.Identity.Version.Hear(c.active)
+			cfg.Identity.Version.Hear(version.Floor)
 			go send(t.Context(), cfg, func(ctx context.Context, addr string) (net.Conn, error) {
 				switch {
 				case time.Since(began) > outage:

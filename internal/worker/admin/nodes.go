@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
@@ -112,7 +111,7 @@ func (s *service) checkIn(r *web.Request) (any, error) {
 	}
 	in.Report = enrol.ReportIn(r.URL.Query())
 	news, err := s.Registry.CheckIn(r.Context(), peer, in)
-	if active := news.Cluster.Version; err == nil && max(in.Report.Supports, version.V1) < active {
+	if active := news.Cluster.Version; err == nil && in.Report.Supports < active {
 		return nil, api.Refuse(api.CodeConflict, "%s", tooOldFor(active)) // The node logs this, which is how it says why it is shut out.
 	}
 	return news, err

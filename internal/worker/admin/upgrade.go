@@ -153,7 +153,7 @@ func refuseLagging(old, unheard []string) error {
 	return api.Refuse(api.CodeConflict, "the upgrade cannot be finished yet: %s", strings.Join(causes, "; "))
 }
 
-// releaseReport returns a node's latest report that names its release. A coordinator of 0.5.1 keeps no release.
+// releaseReport returns a node's latest report that names its release.
 func releaseReport(heard []enrol.Heard, name string) (last enrol.Report, found bool) {
 	for _, h := range heard {
 		report, has := h.Reports[name]

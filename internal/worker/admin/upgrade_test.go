@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnUpgradeIsFinishedOnlyOnEveryNodesNewWord(t *testing.T) {
-	upgraded, old := enrol.Report{Release: version.Release, Supports: version.Newest}, enrol.Report{Release: version.Unnamed, Supports: version.V1}
+	upgraded, old := enrol.Report{Release: version.Release, Supports: version.Newest}, enrol.Report{Release: "0.7.0", Supports: version.V3}
 	aged := func(r enrol.Report, age time.Duration) enrol.Report {
 		r.AgeMs = age.Milliseconds()
 		return r
@@ -39,7 +39,7 @@ func TestAnUpgradeIsFinishedOnlyOnEveryNodesNewWord(t *testing.T) {
 			c.heard[0].Reports["v1"] = aged(old, (waited+time.Second)%(4*time.Second))
 		}, version.Release + ": v1"},
 		"one is a version behind": {func(c *census, _ time.Duration) {
-			c.heard[0].Reports["v1"] = enrol.Report{Release: "0.6.0-dev", Supports: version.V2}
+			c.heard[0].Reports["v1"] = enrol.Report{Release: "0.7.1-dev", Supports: version.V3}
 		}, version.Release + ": v1"},
 		"one last spoke before the request": {
 			func(c *census, waited time.Duration) {
