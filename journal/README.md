@@ -66,6 +66,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Noticing a rollback](rollback.md)
 - [A challenge's age when the ledger's time has missed an outage](freshness.md)
 - [Where the ledger's lead goes](placement.md)
+- [A committed entry is final](committed-is-final.md)
 
 ## Keys, evidence and operating
 

@@ -1,5 +1,7 @@
 # A proof that binds
 
+**Superseded:** release 0.8.0 deleted the proof, so that [a committed entry is final](committed-is-final.md).
+
 Release 0.6.0 let a majority [restart beside an absent replica](restart-beside-a-dead-replica.md) on the coordinators' word. Its model had no copies of running machines, no forces and no changes of members, and testers (models) broke it with each.
 Those faults went into the seeded simulation first, where all failed on the old rules. The model got copies and forces after the fix, and finds the same faults in the old design. It has changes of members too, but only their smallest search has been run to its end.
 

@@ -38,22 +38,16 @@ func TestForceBackupAndRestore(t *testing.T) {
 	check := []string{"check", "US-CO", "--subject", "alice", "--hint", "39.74,-104.99"}
 	await(0, "CONFIRMED", check...)
 
-	// A restart beside a dead replica needs no force, since the coordinator proves that nothing is lost.
-	lab.Injure(scenario.Kill, "replica-3")
-	lab.Injure(scenario.Kill, "replica-2")
-	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
-	await(0, "CONFIRMED", check...)
-
-	// It needs one if the coordinator is dead too.
+	// When most replicas stop, and one stays dead, the rest need a force. It needs no coordinator.
 	lab.Injure(scenario.Kill, "coordinator-1")
 	lab.Injure(scenario.Kill, "replica-2")
+	lab.Injure(scenario.Kill, "replica-3")
 	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
-	await(3, "waiting to hear from replica-3, or for proof from coordinator coordinator-1 ", "replica", "status", "--credentials", credentials)
+	await(3, "waiting to hear from replica-3", "replica", "status", "--credentials", credentials)
 	await(3, "is waiting for replica-3.", "replica", "force", "--credentials", credentials)
 	force := []string{"replica", "force", "--credentials", credentials, "--accept-loss", "--without-coordinator", "coordinator-1"}
-	require.NoError(t, try(1, "a coordinator must take note of a force", force...))
-	require.NoError(t, lab.Heal(scenario.Kill, "coordinator-1"))
 	await(0, "goes on without replica-3", force...)
+	require.NoError(t, lab.Heal(scenario.Kill, "coordinator-1"))
 	await(0, "CONFIRMED", check...)
 
 	// And if the replica has lost its data.

@@ -103,8 +103,7 @@ func wayOut(status ledger.Status) string {
 		return "Too few replicas answer to elect a leader. Start more of them. If they are lost or revoked, " +
 			"take 'regioncheck backup --survivor' and use 'regioncheck restore'."
 	case slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return len(m.Waiting) > 0 && m.Problem == "" }):
-		return "Start the nodes that the replicas are waiting for. A coordinator that runs gives its proof only while most verifiers answer it. " +
-			"If those nodes cannot return, see 'regioncheck replica force'."
+		return "Start the replicas that the others are waiting for. If they cannot return, see 'regioncheck replica force'."
 	}
 	return ""
 }

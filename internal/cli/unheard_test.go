@@ -112,14 +112,11 @@ func TestAForceWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
 	})
 	simtest.Run(t, "or is given up", func(t *testing.T) {
 		b := newBlackout(t, false)
-		require.ErrorContains(t, b.force("c1"), "a coordinator must take note")
-		b.start("c2", vfs.NewMem())
 		require.NoError(t, b.force("c1"))
 		require.False(t, b.hasTheVerdict())
 	})
 	simtest.Run(t, "unless a majority has the verdict", func(t *testing.T) {
 		b := newBlackout(t, true)
-		b.start("c2", vfs.NewMem())
 		require.NoError(t, b.force())
 		require.True(t, b.hasTheVerdict())
 	})

@@ -34,10 +34,8 @@ type Client struct {
 	kept   atomic.Pointer[keptMarks]
 	// servedIn is the last history in which a reply has shown a list of coordinators.
 	servedIn atomic.Uint64
-	// verifiers are GuardPromises's.
-	verifiers atomic.Pointer[Verifiers]
-	// lost is AsWorker's.
-	lost atomic.Pointer[func()]
+	// worker is set by AsWorker.
+	worker atomic.Bool
 	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.
 	answered atomic.Bool
 	// hinderedAt is when its own route or disk was last seen to be slow.

@@ -24,7 +24,7 @@ const (
 	commitTimeout = 5 * time.Second
 )
 
-var errNoCoordinator = errors.New("a coordinator must take note of a force, or the replaced ledger could go on too: start one where it can reach the replicas")
+var errNoCoordinator = errors.New("a replica runs release 0.7.0, whose force needs a coordinator of that release: start the replicas with this program")
 
 // An UnheardError names the coordinators that may have returned verdicts which a force would set aside. Nothing was changed.
 type UnheardError []string

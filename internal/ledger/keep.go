@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
@@ -22,10 +20,8 @@ import (
 
 // MarksFile is where a coordinator keeps its marks, in its credentials folder.
 // The note is a version (1), its own marks, the latest of another's that the ledger has yet to show, and AppendOwner's list.
-// PromisesFile has a version (1), and its barrier's ticket, list and any fence. It is written first, so its list is never behind the marks.
 const (
 	MarksFile    = "ledger-marks"
-	PromisesFile = "ledger-promises"
 	marksVersion = 1
 )
 
@@ -50,14 +46,9 @@ type keptMarks struct {
 	log    *slog.Logger
 	wake   chan struct{}
 
-	barrier  barrier
-	refusals rate.Sometimes // of promises, for the log
-
 	// These belong to the writer. against counts the writes in a row that contradict slow.
-	file, promises notefile.Mending
-	against        int
-	// promised is the note that promises has. Each tick forgets it, so that a file which has gone is made again.
-	promised []byte
+	file    notefile.Mending
+	against int
 
 	failure atomic.Pointer[error] // nil unless the last write failed or the present one hangs
 	slow    atomic.Bool
@@ -65,7 +56,6 @@ type keptMarks struct {
 	mu sync.Mutex
 	// own is the latest of the client's own marks that is on disk, and told the latest of any.
 	own, told entry.Mark
-	pledge    pledge // the barrier's, as it is on disk
 	// numbered has, for each tenant, a verdict's number that own is known to be past.
 	numbered map[string]uint64
 	changed  chan struct{} // closes when a write ends or hangs
@@ -78,8 +68,6 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		id: c.id, memory: &c.memory, log: log, wake: make(chan struct{}, 1), numbered: map[string]uint64{}, changed: make(chan struct{}),
 		file: notefile.Mending{Disk: disk, Path: path, Version: marksVersion, Log: log},
 	}
-	k.barrier = barrier{wake: make(chan struct{}, 1), raised: 1, changed: make(chan struct{})}
-	k.refusals.Interval = 10 * time.Second
 	var foreign error
 	if err := k.file.Open(func(r *codec.Reader) { foreign = k.read(r) }); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", err)
@@ -90,10 +78,6 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		log.Error("the high-water mark is damaged; this coordinator cannot vouch for what it has returned until the ledger has answered it", "file", path)
 		c.memory.disown()
 	}
-	k.promises = notefile.Mending{Disk: disk, Path: disk.PathJoin(disk.PathDir(path), PromisesFile), Version: marksVersion, Log: log}
-	if err := k.promises.Open(k.barrier.readNote); err != nil {
-		return nil, fmt.Errorf("keep the ledger's marks: %w", errors.Join(err, k.file.Close()))
-	}
 	c.kept.Store(k)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
@@ -101,8 +85,7 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		defer close(stopped)
 		k.run(ctx)
 	}()
-	go c.checkIn(ctx, k)
-	go c.offerPromises(ctx, k)
+	go c.checkInWithEarlierLeaders(ctx)
 	return func() {
 		cancel()
 		select {
@@ -155,11 +138,6 @@ func (c *Client) keep(ctx context.Context, mark entry.Mark) error {
 	return c.kept.Load().await(ctx, func(k *keptMarks) bool { return mark.Compare(k.own) <= 0 })
 }
 
-// keepTold is keep for another client's mark.
-func (c *Client) keepTold(ctx context.Context, mark entry.Mark) error {
-	return c.kept.Load().await(ctx, func(k *keptMarks) bool { return mark.Compare(k.told) <= 0 })
-}
-
 // keepRead is keep for verdicts that have just been read. The ledger's mark never stands still, so on a slow disk a caller
 // that came back for its verdict would wait each time as long as it did at first. An earlier mark may be past the verdict too.
 func (c *Client) keepRead(ctx context.Context, verdicts []Saved) error {
@@ -207,17 +185,23 @@ func (k *keptMarks) await(ctx context.Context, kept func(*keptMarks) bool) error
 	}
 }
 
+func nudge(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
 func (k *keptMarks) run(ctx context.Context) {
 	for ticks := time.Tick(tellEvery); ctx.Err() == nil; {
 		select {
 		case <-k.wake:
 		case <-ticks:
-			k.promised = nil
 		case <-ctx.Done():
 		}
 		k.write()
 	}
-	_ = errors.Join(k.file.Close(), k.promises.Close()) // All is synced.
+	_ = k.file.Close() // All is synced.
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.announce(ErrClosed)
@@ -234,20 +218,19 @@ func (k *keptMarks) write() {
 	if told.Compare(latest) > 0 {
 		others = []entry.Mark{told}
 	}
-	promises, pledged := k.barrier.appendNote(nil)
 	note := AppendOwner(entry.AppendMarks(entry.AppendMarks(nil, own), others), k.id)
-	err := k.sync(promises, note, latest != k.own || told != k.told)
+	err := k.sync(note, latest != k.own || told != k.told)
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err == nil {
-		k.own, k.told, k.pledge = latest, told, pledged
+		k.own, k.told = latest, told
 	}
 	k.announce(err)
 }
 
 // sync writes a note, and judges the disk by that. One that is not well is tested even if the marks have not moved.
-func (k *keptMarks) sync(promises, note []byte, moved bool) error {
+func (k *keptMarks) sync(note []byte, moved bool) error {
 	began, flagged := time.Now(), make(chan struct{})
 	hanging := time.AfterFunc(hungAfter, func() {
 		defer close(flagged)
@@ -255,13 +238,11 @@ func (k *keptMarks) sync(promises, note []byte, moved bool) error {
 		defer k.mu.Unlock()
 		k.announce(errHung)
 	})
-	err := k.keepPromises(promises)
-	switch {
-	case err != nil:
-	case moved || k.slow.Load() || k.err() != nil:
+	var err error
+	if moved || k.slow.Load() || k.err() != nil {
 		err = k.file.Rewrite(note)
 		k.judgeSpeed(time.Since(began))
-	default:
+	} else {
 		err = k.file.Write(note)
 	}
 	if !hanging.Stop() {
@@ -270,18 +251,6 @@ func (k *keptMarks) sync(promises, note []byte, moved bool) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", entry.ErrMarkNotKept, err)
 	}
-	return nil
-}
-
-func (k *keptMarks) keepPromises(note []byte) error {
-	if len(note) == 0 || bytes.Equal(note, k.promised) {
-		return nil
-	}
-	k.promised = nil
-	if err := k.promises.Write(note); err != nil {
-		return err
-	}
-	k.promised = note
 	return nil
 }
 

@@ -17,24 +17,6 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-func TestKnownARestartBesideADeadReplicaNeedsEveryCoordinatorsProcess(t *testing.T) {
-	for name, restarts := range map[string]bool{"a coordinator is dead": false, "a coordinator restarts too": true} {
-		simtest.Run(t, name, func(t *testing.T) {
-			disk := vfs.NewCrashableMem()
-			cluster, coordinator := startListed(t, version.Newest, disk)
-			followers := cluster.Followers()
-			coordinator.Close()
-			ledgertest.PowerCut(100, followers...)
-			if restarts {
-				keeping(t, cluster, disk.CrashClone(vfs.CrashCloneCfg{}))
-			}
-			followers[0].Start()
-			time.Sleep(10 * time.Second)
-			knowntest.Fails(t, "restart-needs-running-coordinators", func(t require.TestingT) { require.NoError(t, followers[0].Ready()) })
-		})
-	}
-}
-
 func TestKnownAStrandedVerdictOutlivesARollbackThatNobodyNotices(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		cluster := ledgertest.Start(t, 3)
@@ -79,41 +61,10 @@ func TestKnownACopiedMajorityIsASecondLedger(t *testing.T) {
 	})
 }
 
-func TestKnownWithoutItsCoordinatorAVerdictThatAProofGaveUpIsSigned(t *testing.T) {
-	for name, follow := range map[string]func(*testing.T, missedProof){
-		"a restore": func(t *testing.T, m missedProof) {
-			t.Helper()
-			restoreSurvivor(t, m.Cluster, vfs.NewMem(), m.survivor)
-			m.survivor.Start()
-		},
-		"a force": func(t *testing.T, m missedProof) {
-			t.Helper()
-			m.lost[0].Wipe()
-			m.lost[0].Start()
-			awaitProblem(m.Cluster, m.lost[0], "waiting to hear")
-			keeping(t, m.Cluster, vfs.NewMem())
-			require.NoError(t, m.NewClient(identity.Ledger).ForceRecovery(patient(t), []string{m.survivor.Name}, []string{"client"}))
-		},
-	} {
-		simtest.Run(t, name, func(t *testing.T) {
-			m := missProof(t)
-			m.coordinator.Close()
-			m.Client().Close() // It has the same name.
-			time.Sleep(3 * time.Second)
-			follow(t, m)
-			second, found, err := m.NewClient(identity.Coordinator).Find(patient(t), m.returned.ID)
-			require.NoError(t, err)
-			knowntest.Fails(t, "given-up-verdict-restored", func(t require.TestingT) {
-				require.False(t, found && second.Seq != m.returned.Seq, "it has two verdicts")
-			})
-		})
-	}
-}
-
 func TestKnownACoordinatorThatWasPutBackPassesForHeard(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
-		cluster, coordinator := startListed(t, version.Newest, disk)
+		cluster, coordinator := startEnrolled(t, disk)
 		leader, followers := cluster.Roles()
 		old := disk.CrashClone(vfs.CrashCloneCfg{})
 		save(t, coordinator, proposal(coordinator, "north", "bob"))

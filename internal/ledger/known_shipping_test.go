@@ -15,7 +15,6 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
-	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
@@ -79,25 +78,6 @@ func TestKnownDamageToTheBackupIsNoticedAtOnce(t *testing.T) {
 		knowntest.Fails(t, "overwritten-backup", func(t require.TestingT) {
 			require.True(t, noticed || len(fetched.Faults) == 0, "verdict %d is lost, and nothing says so", last.Seq)
 		})
-	})
-}
-
-func TestKnownNoRecoveryHasWhatAProofGaveUp(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		s := startShipping(t, 3)
-		for _, n := range s.Nodes {
-			n.Archive = filtered{s.archive, func(name string, size int64) (int64, error) {
-				if strings.HasPrefix(name, "backup-1-2-") {
-					return 0, errors.New("the new backup is slow")
-				}
-				return size, nil
-			}}
-		}
-		s.giveUpWhatIsBackedUp()
-		time.Sleep(mostLost)
-		tape, _ := s.fetch()
-		recovered := packtest.Stored{}.AddFolder(t, tape, "/backup")
-		knowntest.Fails(t, "proof-forks-the-backup", func(t require.TestingT) { require.Empty(t, recovered.Holding([]byte("given up"))) })
 	})
 }
 

@@ -30,7 +30,7 @@ func (c *Client) tellMarks() {
 			return
 		}
 		own, others := c.memory.all()
-		if c.lost.Load() != nil {
+		if c.worker.Load() {
 			own = nil
 		}
 		marks := entry.AppendMarks(entry.AppendMarks(nil, own), others)

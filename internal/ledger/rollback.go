@@ -64,7 +64,7 @@ func (m *memory) note(mark entry.Mark, had []entry.Mark) {
 	m.noteLocked(mark, had)
 }
 
-// noteIfOfOneLog is note for a client with no barrier, which can get a late reply from a log that a recovery has cut short.
+// noteIfOfOneLog is note for a reply, which may be a late one from a log that a force or a rollback has cut short.
 // It takes a mark, and reports that, only if the latest one is of the same leader or was shown to it. So the latest stands for all.
 func (m *memory) noteIfOfOneLog(mark entry.Mark, had []entry.Mark) bool {
 	m.mu.Lock()
@@ -127,19 +127,25 @@ func (c *Client) Require(encoded []byte) {
 	}
 }
 
-// RequireAndKeep takes a worker's OwnMark, and returns nil once that or one that stands for it is on disk, as a save's is.
+// AsWorker says that the client has a coordinator's name, and is only its worker. Its marks do not bound what that one has
+// returned, so it does not speak for it to a replica with no leader. Call it before any request.
+func (c *Client) AsWorker() { c.worker.Store(true) }
+
+// RequireAndKeep takes a worker's OwnMark. It returns nil once this client has a mark of its own on disk, from a log that has the worker's.
 func (c *Client) RequireAndKeep(ctx context.Context, encoded []byte) error {
 	mark, ok := decodeMark(encoded)
 	if !ok {
 		return nil
 	}
-	if b := c.guard(); b != nil {
-		return c.vouch(ctx, b, mark)
-	}
 	if !c.memory.passed(mark) {
 		c.memory.require(mark)
+		limited, cancel := context.WithTimeout(ctx, hungAfter)
+		defer cancel()
+		if err := c.checkIn(limited); err != nil {
+			return err
+		}
 	}
-	return c.keepTold(ctx, mark)
+	return c.keep(ctx, mark)
 }
 
 func decodeMark(encoded []byte) (entry.Mark, bool) {
@@ -166,37 +172,24 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 		return link.Call(ctx, abort, kind, payload) // a backup has no marks of its own
 	}
 	direct := kind &^ rpc.Relayed
-	raised, err := c.awaitOpen(ctx, abort, direct)
-	if err != nil {
-		return nil, err
-	}
 	if direct == rpc.KindSave {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replyPatience)
 		defer cancel()
 	}
 	marks, _ := c.memory.recall()
-	sent := c.framed(ctx, marks)
-	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: sent, Payload: payload})
+	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: marks, Payload: payload})
 	if errors.Is(err, rpc.ErrRolledBack) {
-		return nil, c.refused(sent)
+		c.memory.refuse()
+		return nil, rpc.ErrElsewhere
 	}
 	// A ledger that is asked for its time may be a rollback, whose mark would make the client refuse the newer disks.
 	if len(reply.Marks) == 0 || direct == rpc.KindTime {
 		return reply.Payload, err
 	}
 	c.answered.Store(true)
-	if at, listed := listOf(reply); listed {
-		c.NoteServed(at.History())
-	}
-	if direct == rpc.KindCheckIn {
-		if err != nil {
-			return nil, err
-		}
-		return nil, c.admitCheckIn(raised, reply, marks)
-	}
-	if err := c.admitReply(ctx, abort, raised, reply, marks); err != nil {
-		return nil, err
+	if !c.memory.noteIfOfOneLog(reply.Marks[0], marks) {
+		return nil, rpc.ErrElsewhere
 	}
 	if err == nil && slices.Contains(keptKinds, direct) {
 		err = c.keep(ctx, reply.Marks[0])

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,10 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
-	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 )
@@ -42,53 +39,40 @@ func TestTheArchiveConfirmsASurvivorsLastVerdict(t *testing.T) {
 	})
 }
 
-// A missedProof is a ledger whose followers went on by a proof, gave a challenge another verdict than their old leader had applied,
-// and were then lost. Only that leader runs.
-type missedProof struct {
+// A rolledBack ledger had all its machines put back, unnoticed, and went on. The old leader's newer disk has since returned, and only it runs.
+type rolledBack struct {
 	*ledgertest.Cluster
 	survivor *ledgertest.Node
 	lost     []*ledgertest.Node
-	// coordinator keeps its marks on disk, and has returned that verdict.
+	// coordinator has returned two verdicts since the rollback.
 	coordinator *ledger.Client
-	disk        *vfs.MemFS
-	returned    ledger.Saved
 }
 
-func missProof(t *testing.T) missedProof {
-	t.Helper()
-	return missProofWith(t, 0)
-}
+// longer is enough verdicts to make the old leader's log the longest.
+const longer = 12
 
-// missProofWith has the old leader apply that many more verdicts which are given up.
-func missProofWith(t *testing.T, more int) missedProof {
+func rollBackAndReturn(t *testing.T) rolledBack {
 	t.Helper()
-	disk := vfs.NewCrashableMem()
-	cluster, coordinator := startListed(t, version.Newest, disk)
+	cluster, coordinator := startEnrolled(t, vfs.NewMem())
 	leader, followers := cluster.Roles()
+	cluster.Client().Close()
 	direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
+	putBack := copyMachines(cluster.Nodes...)
 	_, err := direct.Head(patient(t), "north")
 	require.NoError(t, err)
-	p, putBack := proposal(coordinator, "north", "bob"), copyMachines(followers[0])
-	leader.Part(followers[1], true)
-	followers[0].Part(followers[1], true)
-	save(t, direct, p) // It stands for a reply that never arrived.
-	for range more {
+	for range longer {
 		save(t, direct, proposal(direct, "north", "dee"))
 	}
 	direct.Close()
-	leader.Kill()
+	returnNewer := copyMachines(leader)
 	putBack()
-	followers[0].Part(followers[1], false)
-	save(t, coordinator, proposal(coordinator, "north", "cy"))
-	returned := save(t, coordinator, p)
-	require.EqualValues(t, 3, returned.Seq)
-	ledgertest.PowerCut(0, followers...)
-	leader.Part(followers[1], false)
-	leader.Start()
-	witness := cluster.NewClient(identity.Coordinator) // makes the survivor apply again what it had applied
-	witness.Require(direct.Mark())
 	time.Sleep(3 * time.Second)
-	return missedProof{cluster, leader, followers, coordinator, disk, returned}
+	save(t, coordinator, proposal(coordinator, "north", "cy"))
+	save(t, coordinator, proposal(coordinator, "north", "bob"))
+	ledgertest.PowerCut(0, followers...)
+	returnNewer()
+	time.Sleep(3 * time.Second)
+	return rolledBack{cluster, leader, followers, coordinator}
 }
 
 func takeSurvivors(t *testing.T, cluster *ledgertest.Cluster, tape vfs.FS) backup.Taken {
@@ -108,48 +92,9 @@ func restoreSurvivor(t *testing.T, cluster *ledgertest.Cluster, tape vfs.FS, on 
 	return taken, restored
 }
 
-func TestARestoreSetsAsideWhatAProofGaveUp(t *testing.T) {
-	for name, restarts := range map[string]bool{"the coordinator runs on": false, "it has restarted": true} {
-		simtest.Run(t, name, func(t *testing.T) {
-			m := missProof(t)
-			if restarts {
-				m.coordinator.Close()
-				keeping(t, m.Cluster, m.disk.CrashClone(vfs.CrashCloneCfg{}))
-				time.Sleep(3 * time.Second)
-			}
-			taken, restored := restoreSurvivor(t, m.Cluster, vfs.NewMem(), m.survivor)
-			require.EqualValues(t, 1, restored.Verdicts)
-			require.Equal(t, 1, restored.SetAside)
-			require.Equal(t, 1, taken.Unconfirmed, "the backup foretells that")
-		})
-	}
-}
-
-// The folder has the verdict that was given up, and the survivor has restarted and so has applied less.
-func TestABackupThatIsAheadInItsSurvivorsOwnTermTakesItsDoubt(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
-		leader, followers := cluster.Roles()
-		direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
-		time.Sleep(50 * time.Millisecond) // to fall between two check-ins
-		save(t, direct, proposal(coordinator, "north", "bob"))
-		direct.Close()
-		tape := backUp(t, cluster)
-		goOnWithoutTheLeader(t, coordinator, leader, followers)
-		ledgertest.PowerCut(0, followers...)
-		leader.Start()
-		time.Sleep(3 * time.Second)
-		_, restored := restoreSurvivor(t, cluster, tape, leader)
-		require.Equal(t, 1, restored.SetAside)
-	})
-}
-
-// longer is enough verdicts to make the old leader's log the longest.
-const longer = 12
-
 func TestABackupOfEntriesThatWereGivenUpDoesNotPassForAShorterSurvivors(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		m, tape := missProofWith(t, longer), vfs.NewMem()
+		m, tape := rollBackAndReturn(t), vfs.NewMem()
 		givenUp := takeSurvivors(t, m.Cluster, tape)
 		m.survivor.Kill()
 		m.lost[1].Start()
@@ -164,9 +109,9 @@ func TestABackupOfEntriesThatWereGivenUpDoesNotPassForAShorterSurvivors(t *testi
 }
 
 func TestABackupDoesNotPassOverASurvivorWithLaterEntries(t *testing.T) {
-	for name, shutOut := range map[string]bool{"it has shut itself out": true, "no coordinator raises a doubt": false} {
+	for name, shutOut := range map[string]bool{"it has shut itself out": true, "it has not": false} {
 		simtest.Run(t, name, func(t *testing.T) {
-			m, tape := missProofWith(t, longer), vfs.NewMem()
+			m, tape := rollBackAndReturn(t), vfs.NewMem()
 			stale, later := m.survivor, m.lost[1]
 			stale.Part(later, true)
 			later.Start()
@@ -179,7 +124,7 @@ func TestABackupDoesNotPassOverASurvivorWithLaterEntries(t *testing.T) {
 				awaitProblem(m.Cluster, later, "have committed different entries")
 				stale.Part(later, true)
 			}
-			stale.Kill() // It forgets its doubt, and any conflict.
+			stale.Kill() // It forgets any conflict.
 			stale.Start()
 			time.Sleep(time.Second)
 			operator := m.NewClient(identity.Ledger)
@@ -197,152 +142,6 @@ func TestABackupDoesNotPassOverASurvivorWithLaterEntries(t *testing.T) {
 			restored, err := restore(t, tape, later)
 			require.NoError(t, err)
 			require.EqualValues(t, 3, int(restored.Verdicts)+restored.SetAside)
-		})
-	}
-}
-
-func TestAnInterruptedBackupThatWentPastAProofDoubtsNothing(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
-		leader, followers := cluster.Roles()
-		direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
-		time.Sleep(50 * time.Millisecond) // to fall between two check-ins
-		save(t, direct, proposal(coordinator, "north", "bob"))
-		direct.Close()
-		goOnWithoutTheLeader(t, coordinator, leader, followers)
-		ledgertest.PowerCut(0, followers...)
-		leader.Start()
-		cluster.NewClient(identity.Coordinator).Require(direct.Mark())
-		time.Sleep(3 * time.Second)
-		tape := vfs.NewMem()
-		require.Equal(t, 1, takeSurvivors(t, cluster, tape).Unconfirmed)
-		manifest, err := disklog.ReadFile(tape, "/backup/backup.json")
-		require.NoError(t, err)
-		leader.Kill()
-		followers[0].Start()
-		time.Sleep(3 * time.Second)
-		takeSurvivors(t, cluster, tape)
-		require.NoError(t, disklog.WriteFile(tape, "/backup/backup.json", manifest)) // as if that run had been killed before it wrote its own
-
-		_, restored := restoreSurvivor(t, cluster, tape, followers[0])
-		require.EqualValues(t, 3, restored.Verdicts)
-	})
-}
-
-func TestAForceDoesNotSignWhatAProofGaveUp(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		m := missProof(t)
-		emptied := m.lost[0]
-		emptied.Wipe()
-		emptied.Start()
-		awaitProblem(m.Cluster, emptied, "waiting to hear")
-		operator, stuck := m.NewClient(identity.Ledger), []string{m.survivor.Name, emptied.Name}
-		err := operator.ForceRecovery(patient(t), stuck, nil)
-		require.ErrorContains(t, err, "nothing was changed")
-		require.ErrorContains(t, err, "restore")
-
-		m.coordinator.Close()
-		keeping(t, m.Cluster, vfs.NewMem()) // It has lost its marks, so it may have returned that verdict.
-		time.Sleep(3 * time.Second)
-		require.Equal(t, ledger.UnheardError{"client"}, errors.Unwrap(operator.ForceRecovery(patient(t), stuck, nil)))
-		require.NoError(t, operator.ForceRecovery(patient(t), stuck, []string{"client"}))
-	})
-}
-
-// goOnWithoutTheLeader kills it and has the followers go on by a proof, which keeps all that it has applied.
-func goOnWithoutTheLeader(t *testing.T, coordinator *ledger.Client, leader *ledgertest.Node, followers []*ledgertest.Node) {
-	t.Helper()
-	ledgertest.PowerCut(100, leader, followers[0])
-	followers[0].Start()
-	save(t, coordinator, proposal(coordinator, "north", "cy"))
-}
-
-func TestARestoreKeepsAppliedVerdictsOfACoordinatorThatWasPutBack(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		disk := vfs.NewCrashableMem()
-		cluster, coordinator := startListed(t, version.Newest, disk)
-		leader, followers := cluster.Roles()
-		old := disk.CrashClone(vfs.CrashCloneCfg{})
-		save(t, coordinator, proposal(coordinator, "north", "bob"))
-		save(t, coordinator, proposal(coordinator, "north", "dee")) // It records that the one before is committed.
-		goOnWithoutTheLeader(t, coordinator, leader, followers)
-		coordinator.Close()
-		_, err := keeping(t, cluster, old).Head(patient(t), "north")
-		require.NoError(t, err)
-		ledgertest.PowerCut(0, followers...)
-		leader.Start()
-		time.Sleep(3 * time.Second)
-
-		taken, restored := restoreSurvivor(t, cluster, vfs.NewMem(), leader)
-		require.GreaterOrEqual(t, restored.Verdicts, uint64(2))
-		require.Equal(t, []string{"client"}, taken.Unheard)
-	})
-}
-
-func TestABackupThatGoesPastAProofDoubtsNothing(t *testing.T) {
-	for name, survivorFirst := range map[string]bool{"the old leader is read first": true, "the old leader is read last": false} {
-		simtest.Run(t, name, func(t *testing.T) {
-			cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
-			leader, followers := cluster.Roles()
-			direct := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "other"), []string{leader.Addr})
-			time.Sleep(50 * time.Millisecond) // to fall between two check-ins
-			save(t, direct, proposal(coordinator, "north", "bob"))
-			direct.Close()
-			goOnWithoutTheLeader(t, coordinator, leader, followers)
-			tape := vfs.NewMem()
-			if !survivorFirst {
-				require.True(t, takeSurvivors(t, cluster, tape).Complete)
-			}
-			ledgertest.PowerCut(0, followers...)
-			leader.Start()
-			cluster.NewClient(identity.Coordinator).Require(direct.Mark())
-			time.Sleep(3 * time.Second)
-			if survivorFirst {
-				require.Equal(t, 1, takeSurvivors(t, cluster, tape).Unconfirmed)
-				leader.Kill()
-				followers[0].Start()
-				time.Sleep(3 * time.Second)
-			}
-			_, restored := restoreSurvivor(t, cluster, tape, followers[0])
-			require.EqualValues(t, 3, restored.Verdicts)
-		})
-	}
-}
-
-// One coordinator's last mark from before a proof says nothing of what another had returned by then.
-func TestARestoreKeepsAppliedVerdictsUnlessEveryCoordinatorsMarksDisownThem(t *testing.T) {
-	for name, replaced := range map[string]bool{"their coordinator is lost": false, "it has only later marks": true} {
-		simtest.Run(t, name, func(t *testing.T) {
-			cluster, coordinator := startListed(t, version.Newest, vfs.NewMem())
-			leader, followers := cluster.Roles()
-			other := cluster.Authority.Issue(identity.Coordinator, "other")
-			lost := ledger.NewClient(other, []string{leader.Addr})
-			time.Sleep(50 * time.Millisecond) // to fall between two check-ins, so that the first coordinator keeps its old mark
-			save(t, lost, proposal(coordinator, "north", "bob"))
-			lost.Close()
-			ledgertest.PowerCut(100, leader, followers[0])
-			followers[0].Start()
-			save(t, coordinator, proposal(coordinator, "north", "cy"))
-			if replaced {
-				fresh := ledger.NewClient(other, []string{leader.Addr, followers[0].Addr, followers[1].Addr})
-				defer fresh.Close()
-				_, err := fresh.Head(patient(t), "north")
-				require.NoError(t, err)
-			}
-			ledgertest.PowerCut(0, followers...)
-			leader.Coordinators = []string{"client", "other"}
-			leader.Start()
-			cluster.NewClient(identity.Coordinator).Require(lost.Mark()) // makes the survivor apply again what it had applied
-			time.Sleep(3 * time.Second)
-
-			tape := vfs.NewMem()
-			taken, err := backup.TakeSurvivors(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
-			require.NoError(t, err)
-			leader.Wipe()
-			restored, err := restore(t, tape, leader)
-			require.NoError(t, err)
-			require.EqualValues(t, 2, restored.Verdicts)
-			require.Equal(t, []string{"other"}, taken.Unheard)
 		})
 	}
 }

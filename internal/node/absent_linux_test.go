@@ -81,12 +81,12 @@ func TestAMachineThatIsPutBackBesideADeadReplicaCostsNoVerdict(t *testing.T) {
 		}
 		time.Sleep(8 * time.Second)
 		_, said, _ := c.command("replica", "status", "--credentials", c.Credentials("l1"))
-		require.Contains(t, said, "waiting to hear from l3: no replica that answers has all that was given to c")
+		require.Contains(t, said, "waiting to hear from l3")
 		c.run("l3")
 		c.awaitHealth()
 		require.Equal(t, verdict.Finding, c.saved(verdict.Challenge).Finding)
 
-		// A power cut, from which one is late. The coordinators' disks may be as old as the replicas', so they prove nothing.
+		// A power cut, from which one is late.
 		for _, name := range []string{"c1", "c2", "l1", "l2", "l3"} {
 			c.stop(name)
 		}
@@ -96,7 +96,6 @@ func TestAMachineThatIsPutBackBesideADeadReplicaCostsNoVerdict(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		_, said, _ = c.command("replica", "status", "--credentials", c.Credentials("l1"))
 		require.Contains(t, said, "waiting to hear from l3")
-		require.NotContains(t, said, "proof from coordinator", "starting c2 would not help")
 		c.run("c2")
 		time.Sleep(8 * time.Second)
 		_, said, _ = c.command("replica", "status", "--credentials", c.Credentials("l1"))
@@ -107,24 +106,20 @@ func TestAMachineThatIsPutBackBesideADeadReplicaCostsNoVerdict(t *testing.T) {
 	})
 }
 
-// The other verifiers could be with the absent replica, and with copies of this replica and of a coordinator.
-func TestARestartBesideADeadReplicaNeedsMostVerifiers(t *testing.T) {
+func TestWhenMostReplicasStopTheLedgerWaitsForEveryVoter(t *testing.T) {
 	t.Parallel()
 	simtest.Run(t, "in fake time", func(t *testing.T) {
 		c := start(t, 3, 1, 5)
-		c.confirm()
-		away := []string{"v1", "v2", "v3"}
-		for _, name := range append(away, "l3", "l2") {
-			c.stop(name)
-		}
+		_, verdict := c.confirm()
+		c.stop("l2")
+		c.stop("l3")
 		c.run("l2")
 		time.Sleep(8 * time.Second)
 		_, said, _ := c.command("replica", "status", "--credentials", c.Credentials("l1"))
-		require.Contains(t, said, "waiting to hear from l3, or for proof from coordinator c1")
-		for _, name := range away {
-			c.run(name)
-		}
+		require.Contains(t, said, "waiting to hear from l3")
+		c.run("l3")
 		c.confirm()
+		require.Equal(t, verdict.Finding, c.saved(verdict.Challenge).Finding)
 	})
 }
 

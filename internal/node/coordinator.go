@@ -75,7 +75,6 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer stopKeeping()
 	oneWillDo := func() bool { return n.WithoutWitness || client.InNewHistory() }
 	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, OneWillDo: oneWillDo, Log: n.Log})
-	client.GuardPromises(verifiers.Witness())
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
 	keepList := p.catalog.KeepList(client, store.NoteKeeper{FS: vfs.Default, Path: filepath.Join(n.Credentials, store.NoteFile), Replica: n.id.Name}, n.Log)

@@ -25,7 +25,6 @@ import (
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/ledger"
 	"regioncheck/internal/worker/admin"
 	"regioncheck/internal/worker/audit"
 	"regioncheck/internal/worker/console"
@@ -116,7 +115,7 @@ func runWorker(from io.Reader, to io.Writer, listener net.Listener, config Confi
 	client.Require(told.Mark)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	client.AsWorker(func() { cancel(ledger.ErrGivenUp) })
+	client.AsWorker()
 	go func() { cancel(w.follow(stream, to, client)) }()
 	client.GuardAbsences(ctx, w.awaitMarks)
 	w.awaitMarks(ctx) // It may have been started during its coordinator's absence.

@@ -44,7 +44,7 @@ type KeptMarks interface {
 	RequireAndKeep(ctx context.Context, mark []byte) error
 }
 
-// WorkersMarks is the same for the worker. Its answer carries the mark of what it has read itself, which a recovery may have given up.
+// WorkersMarks is the same for the worker. Its answer carries the mark of what it has read itself, which a force or a rollback may have lost.
 type WorkersMarks interface {
 	Require(mark []byte)
 	OwnMark() []byte

@@ -9,13 +9,6 @@ import (
 // Notes reach the verifiers about once a second. Verifiers that changed sides in that time would vouch for two ledgers.
 // So where their word matters, a coordinator does not serve until they have its mark.
 
-// TellsMost reports whether over half of the verifiers have taken this coordinator's latest mark, or none should be running.
-// Call it only after Await.
-func (b *Book) TellsMost(ctx context.Context) bool {
-	b.signMark()
-	return b.HearsMost(ctx)
-}
-
 // TellHalf follows a coordinator's first reply from the ledger. If half of the verifiers were its only witness, it returns once
 // as many have its mark. The other coordinators are at addrs.
 func (b *Book) TellHalf(ctx context.Context, addrs []string) {

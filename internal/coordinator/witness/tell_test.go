@@ -52,9 +52,5 @@ func TestAStartWaitsUntilHalfOfTheVerifiersHaveItsMark(t *testing.T) {
 		book.TellHalf(t.Context(), nil)
 		require.False(t, time.Now().Before(fleet.backAt))
 		require.Contains(t, string(fleet.carried), "the first mark")
-
-		book.cfg.Marks = oneMark("the mark after a proof")
-		require.True(t, book.TellsMost(t.Context()))
-		require.Contains(t, string(fleet.carried), "the mark after a proof")
 	})
 }

@@ -114,18 +114,12 @@ func (b *Book) Witnessed() bool {
 	return b.noNotesAreKept(census)
 }
 
-// areEnough reports whether so many verifiers can speak for all. They overlap any set that HearsMost accepts.
+// areEnough reports whether so many verifiers can speak for all.
 func (b *Book) areEnough(heard, all int) bool {
 	return 2*heard >= all || heard > 0 && b.oneWillDo()
 }
 
 func (b *Book) oneWillDo() bool { return b.cfg.OneWillDo != nil && b.cfg.OneWillDo() }
-
-// HearsMost reports whether over half of the verifiers answer now, or none should be running. Their marks have then been read.
-func (b *Book) HearsMost(ctx context.Context) bool {
-	verifiers := b.witnesses()
-	return len(verifiers) == 0 || 2*len(b.fleet.Silent(ctx, verifiers)) < len(verifiers)
-}
 
 // noNotesAreKept reports whether a verifier has come, and it is no use to wait for one that has notes: most verifiers have
 // come without any, or this is a recovered cluster's coordinator, with no mark that it could have left.

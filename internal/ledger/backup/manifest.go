@@ -36,7 +36,8 @@ type manifest struct {
 	Source Source `json:"source,omitzero"`
 	// Unheard names the coordinators whose marks might confirm some of the unconfirmed entries. 0.5.1 kept none.
 	Unheard []string `json:"unheard,omitempty"`
-	// DoubtedAfter, unless it is 0, is the entry after which a restore takes the log for unconfirmed too.
+	// DoubtedAfter, unless it is 0, is the entry after which a restore takes the log for unconfirmed too. Only release 0.7.0
+	// sets it, in the backup of a replica whose last entries the others may have given up.
 	DoubtedAfter uint64 `json:"doubted_after,omitzero"`
 	// Faults are those that ended a fetch early, until a run has brought the folder up to date.
 	Faults []string `json:"faults,omitempty"`

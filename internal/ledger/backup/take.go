@@ -203,9 +203,6 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 		leads := members[i].History
 		members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.History != leads })
 	}
-	if !t.Complete {
-		members = withoutOvertaken(members, ends)
-	}
 	if len(members) == 0 {
 		members = status.Members
 	}

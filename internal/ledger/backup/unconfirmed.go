@@ -94,13 +94,6 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 	}
 	if t.Complete {
 		t.manifest.DoubtedAfter = 0
-	} else if doubted, err := t.sharesDoubt(ctx, t.front.DoubtedAfter); err != nil {
-		return err
-	} else if doubted {
-		// A coordinator that is not heard may have returned the entries that the others' marks leave in doubt.
-		if t.manifest.Unheard = t.front.Unheard; len(t.front.Unheard) == 0 {
-			t.manifest.DoubtedAfter = t.front.DoubtedAfter
-		}
 	}
 	t.Unheard = t.manifest.Unheard
 	if err := t.manifest.write(t.fs, t.dir); err != nil {
@@ -123,6 +116,16 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 		frames = disklog.AppendFrame(frames, e, 0)
 	}
 	return disklog.WriteFile(t.fs, path, frames)
+}
+
+// proofLeap is the least step between two terms by which release 0.7.0 showed that a majority had gone on without a replica.
+const proofLeap = 512
+
+// dropDoubtAt comes before the backup's end moves to an entry of the given term. A log that has made the leap is the one that went on.
+func (t *taker) dropDoubtAt(term uint64) {
+	if term >= t.last.Term+proofLeap {
+		t.manifest.DoubtedAfter = 0
+	}
 }
 
 // countDoubted counts the log's verdicts that a restore would set aside.

@@ -110,7 +110,7 @@ func (n *Node) refuse(p *peer, m Message) {
 		n.cfg.Logger.Error("ignoring a replica that has committed other entries than this one", "peer", p.name)
 	}
 	wasShutOut := p.conflicts && p.shutOut
-	*p = peer{name: p.name, conflicts: true, shutOut: n.hasReplaced(m) || n.provenPast(m.standing.last), later: m.standing.last.History().Replaces(n.last.History())}
+	*p = peer{name: p.name, conflicts: true, shutOut: n.hasReplaced(m), later: m.standing.last.History().Replaces(n.last.History())}
 	if !wasShutOut || !p.shutOut {
 		delete(n.recovery.answers, p.name)
 	}
@@ -147,7 +147,20 @@ func (n *Node) outvoted() bool {
 	case len(agreeing) < n.known.Quorum() || slices.ContainsFunc(conflicting, func(name string) bool { return n.peer(name).later }):
 		return true
 	}
-	return n.disputed() && (n.outdated() || !n.isMajority(n.recovery.answers))
+	return n.disputed() && (n.outdated() || !n.heardMajority())
+}
+
+// heardMajority reports whether this replica is a voter, and makes a majority with those that have answered the round.
+// One that knows that it has lost entries does not count: it must catch up before it votes.
+func (n *Node) heardMajority() bool {
+	heard := slices.DeleteFunc(n.known.Voters(), func(name string) bool {
+		if name == n.cfg.Name {
+			return n.standing().lost()
+		}
+		a, answered := n.recovery.answers[name]
+		return !answered || a.damaged || a.lost()
+	})
+	return slices.Contains(heard, n.cfg.Name) && len(heard) >= n.known.Quorum()
 }
 
 // disputed reports whether this log has a conflict that no force or restore explains.

@@ -12,7 +12,6 @@ import (
 // If a majority of the voters start at once, their whole machines may have been put back, and no replica can tell.
 // A verdict that they have lost must not be given again, though a replica that kept running still counts its epoch.
 // So the first of them to recover notes the term, and each passes that on. A later leader hears of it in its recount.
-// Only the coordinators' word can spare them that: see saveEpoch.
 
 // Earlier is what a run that had an intact log leaves to the next in its process. That process was not put back,
 // so a log that still has all of it is intact too.
@@ -50,6 +49,9 @@ func (n *Node) doubtLog(term uint64) bool {
 // A leap is of leastLeap terms or more, and of fewer than mostLeap. The clock's seconds choose which.
 const leastLeap, mostLeap = 32, 256
 
+// lastLeap leaves a history a quarter of its terms for elections.
+const lastLeap = 3 << 20
+
 // termAfterDoubt returns the term to spend when most voters may have been put back. They may have used the next terms
 // before, and those disks can return. So the first round of a run leaps past such elections, by an amount that differs
 // between two starts on one copy. If they meet in one term even so, usedTermTwice keeps them apart.
@@ -57,7 +59,7 @@ func (n *Node) termAfterDoubt(term uint64, led bool) uint64 {
 	_, best := n.tally(n.logHolders())
 	leapt := term >= best.Term+leastLeap // as another voter's answer shows
 	switch {
-	case !n.recovery.settled && !leapt && !n.alone(n.known.Membership) && entry.Elections(term) < lastTicket:
+	case !n.recovery.settled && !leapt && !n.alone(n.known.Membership) && entry.Elections(term) < lastLeap:
 		return term + leastLeap + uint64(n.cfg.Started.Unix())%(mostLeap-leastLeap)
 	case led:
 		return term + 1 // so that the leader is elected again, and hears of the doubt

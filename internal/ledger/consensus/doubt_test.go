@@ -94,7 +94,7 @@ func TestARestartDuringTheFoundingKeepsTheFirstNumbers(t *testing.T) {
 	require.False(t, s.leader().node.MayHaveLost())
 }
 
-func TestRandomRestartsOfAllButOneVoterKeepOpenChallenges(t *testing.T) {
+func TestRandomRestartsOfAllButOneVoterExpireOpenChallenges(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
 		s := newService(t, seed, 5, Config{})
@@ -106,33 +106,8 @@ func TestRandomRestartsOfAllButOneVoterKeepOpenChallenges(t *testing.T) {
 		for _, m := range restarted {
 			s.start(m)
 		}
-		// One hears from the coordinators late, so that the others may have a leader first.
-		s.moveAll(func(m *machine) bool { return m != restarted[0] })
-		s.play(s.rand.IntN(patientTicks * 3 / 4))
-		s.moveAll(nil)
 		require.True(t, s.returns(300), "seed %d", seed)
-		s.play(2 * patientTicks)
-		for _, m := range s.machines {
-			require.Zero(t, m.node.doubted, "seed %d", seed)
-		}
-	}
-}
-
-func TestAProvenReplicaDoubtsNothingInALaterRound(t *testing.T) {
-	t.Parallel()
-	s := newService(t, 1, 3, Config{})
-	leader := s.leader()
-	names := s.followers(leader)
-	s.blocked = func(_, _ string, m Message) bool { return m.kind.replicates() }
-	s.play(10) // The leader's log grows past theirs, and they cannot catch up afterwards.
-	for i := range names {
-		s.crash(s.machine(names[i:]))
-	}
-	s.play(2 * quorumTicks)
-	s.revive()
-	s.play(10 * roundTicks)
-	for i := range names {
-		require.True(t, s.machine(names[i:]).node.recovery.proven)
-		require.Zero(t, s.machine(names[i:]).node.doubted)
+		require.NotZero(t, s.leader().node.doubted, "seed %d", seed)
+		require.NoError(t, s.violation, "seed %d", seed)
 	}
 }

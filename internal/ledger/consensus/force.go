@@ -40,9 +40,7 @@ var (
 	errNoData     = errors.New("no replica that answers has any data: start all the founders, or restore a backup")
 	errOldData    = errors.New("no replica that answers has data as recent as the last change of members: start the others, or restore a backup")
 	errNoMajority = errors.New("fewer than a majority of the replicas answer: start more of them, or restore a backup")
-	errGivenUp    = errors.New("the absent replicas went on without this one, and may have given up its last verdicts, which a force would sign: " +
-		"start them, or take a backup with --survivor and restore it")
-	errMovedOn = errors.New("a replica has entries that the force did not see when it began: look at `regioncheck replica status` again")
+	errMovedOn    = errors.New("a replica has entries that the force did not see when it began: look at `regioncheck replica status` again")
 )
 
 // Force takes an operator's order, on the answers to the last Canvass. A stuck replica then goes on without the peers that have
@@ -67,11 +65,7 @@ func (n *Node) Force(order entry.ForceOrder, now time.Time) (reply entry.ForceRe
 	n.drain()
 	reply.Best = best
 	reply.Unheard, err = n.awaitedBy(order, -1)
-	if err == nil && len(reply.Unheard) == 0 {
-		reply.Unheard, err = n.checkMissedProof(order, best)
-	}
-	reply.NoCoordinator = stuck && !n.canGiveNotice()
-	if err != nil || len(reply.Unheard) > 0 || reply.NoCoordinator || order.History == 0 {
+	if err != nil || len(reply.Unheard) > 0 || order.History == 0 {
 		return reply, err
 	}
 	if max(entry.HistoryOf(term), n.known.History) > order.History || order.Best.Behind(best) && best.History() != order.History {
@@ -150,20 +144,6 @@ func (n *Node) awaitedBy(order entry.ForceOrder, tick int) ([]string, error) {
 	})
 }
 
-// checkMissedProof refuses an order that would keep verdicts which a proof may have given up, and which no coordinator returned
-// before it. Only a restore can set those aside. It names the coordinators that may have returned them, unless the order gives those up.
-func (n *Node) checkMissedProof(order entry.ForceOrder, best entry.Position) ([]string, error) {
-	after, taken := n.DoubtedAfter(), order.History != 0 && order.History == entry.HistoryOf(n.state.Term)
-	if after == 0 || taken || n.followsProof(best) || !n.mayHaveVerdicts(after, min(n.confirmed(), n.readable())) {
-		return nil, nil
-	}
-	unsure, err := n.enrolledExcept(n.speaksForProof)
-	if err == nil && len(unsure) == 0 {
-		return nil, errGivenUp
-	}
-	return slices.DeleteFunc(unsure, func(name string) bool { return slices.Contains(order.WithoutCoordinators, name) }), err
-}
-
 // awaitedByWinner names the coordinators that keep the winner of an election from beginning its history.
 // Only marks from after the win count, since until then the old history could commit.
 func (n *Node) awaitedByWinner() ([]string, error) {
@@ -186,7 +166,7 @@ func (n *Node) mayCross() bool {
 		return true
 	}
 	awaited, err := n.awaitedByWinner()
-	return err == nil && len(awaited) == 0 && n.hasGivenNotice() // After an error the next answer of a voter tries again.
+	return err == nil && len(awaited) == 0 // After an error the next answer of a voter tries again.
 }
 
 // halfForced reports whether the replica has long been able to lead but for an order.

@@ -258,7 +258,7 @@ func TestAForceThatReachedOnlyAMinorityIsDropped(t *testing.T) {
 			halfForce(t, f, m)
 			m[1].frozen = true
 			f.start(m[0])
-			m[0].node.settle(m[2].term(), m[2].node.last) // as on the coordinators' proof
+			m[0].node.settle(m[2].term(), m[2].node.last) // as if the round had closed
 			f.pass(100)
 			require.True(t, f.check(f.tellers[0]))
 			comeBack(f, m)

@@ -12,8 +12,7 @@ import (
 // Recovery assumes that a replica's earlier runs have ended. But a machine can be copied while it is paused, and
 // then two runs speak for one name. So each run takes a generation that is later than any that its peers know for its
 // name, and a replica refuses every run but the latest that it has heard of. The peers whose answers let a run
-// recover have therefore all dropped the run before it, and that one is left without a majority. If only a bare majority
-// has answered, the earlier run and the rest are one too. The coordinators then carry the generations to them: see proof.
+// recover have therefore all dropped the run before it, and that one is left without a majority.
 //
 // A replica notes a peer's generation in its Progress before it answers that peer, and every message that is not
 // Raft's lists the generations that its sender knows. So a replica that has lost that note learns them
@@ -83,22 +82,8 @@ func (n *Node) learnGenerations(heard entry.Generations) bool {
 	return true
 }
 
-// takeFence drops the runs that a coordinator has promised not to rely on. It returns false if this is one of them.
-func (n *Node) takeFence(fence entry.Fence) bool {
-	if fence.History != entry.HistoryOf(n.state.Term) || n.cfg.skipFence {
-		return true
-	}
-	if !n.learnGenerations(fence.Runs) {
-		return false
-	}
-	if !n.mustKnow.Covers(fence.Runs) {
-		n.requireGenerations()
-	}
-	return true
-}
-
 // requireGenerations holds back Raft's messages to each peer until it has dropped all the runs that this replica has.
-// It is called for each new term and fence. So whoever has a term or an entry from after a proof refuses the earlier runs too.
+// It is called for each new term. So whoever has a term or an entry from after a recovery refuses the earlier runs too.
 func (n *Node) requireGenerations() {
 	if n.cfg.skipRecount || n.cfg.skipRecovery || n.cfg.skipGenerations {
 		return
@@ -117,6 +102,5 @@ func (n *Node) dropRun(p *peer) {
 	delete(n.election.votes, p.name)
 	if n.role == raft.StateLeader {
 		n.forgetProgress(p.name)
-		n.listing.again = 0
 	}
 }

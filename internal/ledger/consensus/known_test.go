@@ -24,55 +24,9 @@ func TestKnownAReplicasMemoryThatIsResumedTwiceVotesOnBothSides(t *testing.T) {
 	s.coordinators[0].reaches = withTwin
 	s.play(200)
 	if s.violation != nil {
-		require.ErrorContains(t, s.violation, "lacks what was returned")
+		require.ErrorContains(t, s.violation, "lost entry")
 	}
 	knowntest.Fails(t, "k4-copied-majority", func(t require.TestingT) { require.NoError(t, s.violation) })
-}
-
-// The simulation has no verifiers, and so stands for those that have forgotten a mark, or were never given one.
-func TestKnownACopyOfACoordinatorServesTheOriginalsWhileItPromisesToATwin(t *testing.T) {
-	s := newService(t, 1, 3, Config{})
-	copied := *s.coordinators[2]
-	withTwin, withOriginal := s.copyReplica(s.leader())
-	s.moveAll(withTwin)
-	s.restart(&copied)
-	copied.reaches = withOriginal
-	s.coordinators = append(s.coordinators, &copied)
-	s.play(200)
-	if s.violation != nil {
-		require.ErrorContains(t, s.violation, "lacks what was returned")
-	}
-	knowntest.Fails(t, "verifiers-change-sides", func(t require.TestingT) { require.NoError(t, s.violation) })
-}
-
-func TestKnownAForceThatWasDroppedAfterItsNoticeStopsLaterProofs(t *testing.T) {
-	s := newService(t, 1, 3, Config{Promising: func() bool { return true }})
-	absent := s.leader()
-	names := s.followers(absent)
-	forced, other, history := s.machine(names), s.machine(names[1:]), absent.view.History
-	s.crash(absent)
-	s.restart(s.coordinators[2])
-	s.crash(forced)
-	s.start(forced)
-	s.play(100)
-	old, noted, view := other.disk.clone(), other.progress, other.view
-	require.NoError(t, s.forceAt(forced, s.clock()))
-	require.True(t, s.until(200, func() bool {
-		s.serve()
-		return s.tickets > 0
-	}))
-	s.crash(forced)
-	s.crash(other)
-	other.disk, other.progress, other.view = old, noted, view
-	s.packets, s.events = nil, map[int][]func(){}
-	s.revive()
-	require.True(t, s.returns(500), "%s", s.sim)
-	require.Equal(t, history, s.leader().view.History, "the force is dropped")
-	s.play(2 * presentTicks)
-
-	s.restartBesideTheDead(10)
-	resumed := s.returns(300)
-	knowntest.Fails(t, "dropped-force-stops-proofs", func(t require.TestingT) { require.True(t, resumed) })
 }
 
 func TestKnownOneFollowersGraceDelaysAFailover(t *testing.T) {

@@ -14,9 +14,6 @@ const keepsUpWithin = 64
 // ProposeMembership proposes the next membership, which must differ from the current one
 // in a single replica. It has no effect while another change is on its way.
 func (n *Node) ProposeMembership(next entry.Membership) (entry.Position, error) {
-	if !n.mayChangeMembers() {
-		return entry.Position{}, ErrNotLeader
-	}
 	return n.propose(func() error { return n.raft.ProposeConfChange(next.Change()) })
 }
 
@@ -61,16 +58,16 @@ func (n *Node) commitKnownMembership() {
 	}
 }
 
-// gaveUp reports whether this log has gone on without a view's entry. A proof does that to a change of members which no
-// coordinator had seen, if an old disk has lost it. The replicas that were absent have applied it, and still tell of it.
+// gaveUp reports whether this log has gone on without a view's entry. Releases 0.6.0 and 0.7.0 could give up a change of members
+// that an old disk had lost. A replica that was absent then still has that view with its credentials, and tells of it.
 func (n *Node) gaveUp(view entry.View) bool {
 	if view.History != n.last.History() || view.Version <= n.membership.Version || n.membership.Version == 0 || n.holds(view.At) {
 		return false
 	}
-	if n.alone(n.membership) { // It makes later terms with no proof, even on a disk from before the cluster grew.
+	if n.alone(n.membership) { // It makes later terms by itself, even on a disk from before the cluster grew.
 		return false
 	}
-	return n.provenPast(view.At) || view.At.Term < n.fingerprint(min(n.applied, n.durable.Index)).Term
+	return view.At.Term < n.fingerprint(min(n.applied, n.durable.Index)).Term
 }
 
 // dropGivenUpView keeps the replica from waiting for ever for that entry.

@@ -72,9 +72,6 @@ type standing struct {
 	// changing says that its log has a change of the membership that it has not applied.
 	changing bool
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
-	// listed and ticket are from the lists of coordinators at the end of its log.
-	listed []entry.Run
-	ticket uint64
 	// foundingRuns are as in Node. Only an answer has them.
 	foundingRuns []uint64
 }
@@ -97,8 +94,8 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 		b = m.generations.Append(m.view.Append(b))
 	}
 	tail := m.raft
-	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it. Release 0.5.1 ignores them there.
-		tail = &raftpb.Message{Context: codec.AppendList(codec.AppendUvarints(nil, s.ticket, 0), s.listed, codec.AppendBytes[entry.Run])}
+	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it.
+		tail = new(raftpb.Message)
 		for _, run := range s.foundingRuns { // Release 0.6.0 ignores these.
 			tail.Entries = append(tail.Entries, &raftpb.Entry{Index: &run})
 		}
@@ -136,12 +133,6 @@ func Decode(b []byte) (Message, error) {
 		m.view, m.generations = entry.ReadView(&r), entry.ReadGenerations(&r)
 	}
 	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
-	if more := codec.NewReader(m.raft.GetContext()); m.kind == kindAnswer && more.Len() > 0 {
-		m.standing.ticket = more.Uvarint()
-		more.Uvarint() // Release 0.6.0 names its machine here.
-		m.standing.listed = entry.ReadRuns(&more)
-		r.Require(more.Close() == nil)
-	}
 	if m.kind == kindAsk || m.kind == kindAnswer {
 		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
 		m.standing.durableSum = m.raft.GetCommit()

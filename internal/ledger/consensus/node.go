@@ -80,8 +80,6 @@ type Config struct {
 	// Applied is the last applied index, and Membership the membership at that index.
 	Applied    uint64
 	Membership entry.Membership
-	// Coordinators is the catalog's list at that index.
-	Coordinators entry.Coordinators
 	// Remembered is the View of the last Write, kept apart from the log. An old or half-copied log
 	// cannot tell that the cluster has grown since, or been restored.
 	Remembered entry.View
@@ -99,8 +97,6 @@ type Config struct {
 	Congested func(peer string) bool
 	// Enrolled, if set, names the coordinators in the applied catalog.
 	Enrolled func() ([]string, error)
-	// Promising, if set, reports whether the cluster version lets coordinators promise.
-	Promising func() bool
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -109,7 +105,7 @@ type Config struct {
 	skipCrossingCheck bool
 
 	// The simulation turns rules off, to show that it finds what they prevent.
-	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations, skipMarks, skipVouching, skipFence bool
+	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations bool
 }
 
 // A Node is one run of one replica.
@@ -149,7 +145,6 @@ type Node struct {
 	progress   noting
 	recovery   recovery
 	election   election
-	listing    listing
 
 	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
 	doubted, commandTerm uint64
@@ -159,8 +154,6 @@ type Node struct {
 
 	canvass canvass
 	forcing forcing
-	notice  notice
-	missed  missedProof
 	heard   map[string]hearing // by coordinator
 	marked  entry.Position     // the last entry that a client has said is committed
 
@@ -182,10 +175,9 @@ func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
 		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
-		known: cfg.Remembered, saved: cfg.Remembered, listing: listing{applied: cfg.Coordinators},
+		known: cfg.Remembered, saved: cfg.Remembered,
 	}
 	n.heard = map[string]hearing{}
-	n.missed.offers = map[string]entry.Promise{}
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
 	}
@@ -240,7 +232,6 @@ func (n *Node) readLog() (err error) {
 	}
 	n.last.Index = n.applied
 	n.noteApplied(n.last.Term)
-	n.listing.noteApplied(n.last)
 	end, err := log.LastIndex()
 	for err == nil && n.last.Index < end {
 		var entries []*raftpb.Entry

@@ -24,7 +24,8 @@ const (
 // recovery replaces what a replica may have forgotten. A replica cannot see
 // a rollback of its whole machine, so every start is a recovery. It asks its peers, with a
 // fresh nonce, until the answers bound every vote and acknowledgement that its
-// earlier runs can have given. If too few answer for that, it needs a proof from the coordinators.
+// earlier runs can have given. If too few answer for that, it waits: only an operator's force gives up
+// an entry that may have been committed.
 type recovery struct {
 	nonce   uint64 // of the open round, or 0
 	answers map[string]standing
@@ -35,12 +36,6 @@ type recovery struct {
 	diverged bool
 	// majorityLost is set while it is what keeps a round open.
 	majorityLost bool
-	// majorityAt is the tick at which a majority had answered, or 0.
-	majorityAt int
-	proof      proof
-	// ticketHeard is the latest that a coordinator has shown, and proven says that a proof has vouched for this run.
-	ticketHeard uint64
-	proven      bool
 
 	// settled is set once a round has closed. Until then Raft hears nothing.
 	settled bool
@@ -52,11 +47,11 @@ type recovery struct {
 
 func (n *Node) beginRound() {
 	n.recovery.nonce, n.recovery.answers = n.fresh(), map[string]standing{}
-	n.recovery.earlier, n.recovery.proof = nil, proof{}
+	n.recovery.earlier = nil
 }
 
 func (r *recovery) endRound() {
-	r.nonce, r.majorityLost, r.majorityAt, r.proof = 0, false, 0, proof{}
+	r.nonce, r.majorityLost = 0, false
 }
 
 // mustAskAgain reports whether the answers, which are of different moments, could all have missed a commit or an election.
@@ -121,9 +116,6 @@ func (n *Node) tickRecovery() {
 func (n *Node) hearStanding(p *peer, m Message) {
 	n.hearFoundingRuns(m.standing.foundingRuns)
 	if r := &n.recovery; r.nonce != 0 && m.nonce == r.nonce {
-		if _, again := r.answers[p.name]; !again && !m.standing.intact {
-			r.proof = proof{} // Promises vouch only for the runs that began before them.
-		}
 		r.answers[p.name] = m.standing
 		n.closeRound()
 	}
@@ -225,16 +217,12 @@ func (n *Node) closeRound() {
 		n.settle(term, leader.last)
 	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Membership)):
 	case len(n.awaited(standing.counts)) > 0:
-		if !old && !n.entriesLost(term, best) {
-			n.closeOnMajority(term, best, trusted)
-		}
 	case old || n.entriesLost(term, best):
 		r.majorityLost = true
 	case n.mustAskAgain(voters):
 		n.askAgain()
-	case n.saveEpoch(term, best):
 	default:
-		if best.Index > 0 && !r.proven && n.doubtLog(term) {
+		if best.Index > 0 && n.doubtLog(term) {
 			term = n.termAfterDoubt(term, leader.leader)
 		}
 		n.settle(term, best)

@@ -72,29 +72,3 @@ func TestAnAskAndAnAnswerCarryTheSumOfTheLastEntry(t *testing.T) {
 		require.EqualValues(t, 7, decoded.standing.durableSum)
 	}
 }
-
-func TestATicketIsPastALeapThatOnlyAnAbsentVoterRemembers(t *testing.T) {
-	t.Parallel()
-	s := newService(t, 1, 3, Config{})
-	absent := s.leader()
-	names := s.followers(absent)
-	putBack := s.machine(names)
-	s.moveAll(func(*machine) bool { return false })
-	s.play(10)
-	old, noted := putBack.disk.clone(), putBack.progress
-	s.blocked = func(_, to string, m Message) bool { return to == names[1:] && m.kind.replicates() }
-	s.crash(absent)
-	s.crash(putBack)
-	s.revive()
-	s.play(200)
-	require.Greater(t, absent.disk.state.Term, old.state.Term+10, "the two have leapt")
-
-	s.crash(absent)
-	s.crash(putBack)
-	putBack.disk, putBack.progress = old, noted
-	s.packets, s.blocked = nil, nil
-	s.moveAll(nil)
-	s.start(putBack)
-	require.True(t, s.returns(200))
-	require.Greater(t, putBack.node.recovery.spent, absent.disk.state.Term)
-}

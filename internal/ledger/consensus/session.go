@@ -270,7 +270,7 @@ func (n *Node) standing() standing {
 		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
 		leader: n.role == raft.StateLeader, settled: n.recovery.settled, intact: n.intact(),
 		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
-		durableSum: n.sumOf(n.durable), listed: n.listing.named(), ticket: n.listing.latest().Ticket,
+		durableSum: n.sumOf(n.durable),
 	}
 }
 

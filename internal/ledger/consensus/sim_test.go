@@ -115,6 +115,8 @@ type sim struct {
 
 	// onApply, if set, takes the place of the check that no committed entry is lost.
 	onApply func(*machine, *raftpb.Entry)
+	// afterApply, if set, follows that check.
+	afterApply func(*machine, *raftpb.Entry)
 
 	// keepProgress spares the notes when disks are lost.
 	keepProgress bool
@@ -173,9 +175,6 @@ func (s *sim) start(m *machine) {
 		cfg.Members, cfg.Founder = s.founders, !m.used
 	}
 	for _, e := range m.disk.entries[:cfg.Applied] {
-		if list, ok := entry.CoordinatorsIn(e.GetData()); ok {
-			cfg.Coordinators = list
-		}
 		if cfg.Membership = cfg.Membership.After(e); !s.excused {
 			s.checkApplied(m, e) // a start applies what its log shows to be committed
 		}
@@ -337,6 +336,9 @@ func (s *sim) work(m *machine) {
 		m.applies = m.applies[1:]
 		for _, e := range a.Entries {
 			s.checkApplied(m, e)
+			if s.afterApply != nil {
+				s.afterApply(m, e)
+			}
 		}
 		s.on(m, func(n *Node) { n.Done(a.Receipt) })
 	}

@@ -149,7 +149,6 @@ func (n *Node) push(w Write) {
 
 func (n *Node) noteAppended(entries []*raftpb.Entry) {
 	for _, e := range entries {
-		n.listing.noteAppended(e)
 		if n.last = (entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}); e.GetType() == raftpb.EntryConfChange {
 			n.membershipIndex = e.GetIndex()
 		}
@@ -190,7 +189,6 @@ func (n *Node) apply(m *raftpb.Message) {
 		}
 		n.noteApplied(e.GetTerm())
 		n.noteCommand(e)
-		n.listing.noteApplied(entry.Position{Term: e.GetTerm(), Index: e.GetIndex()})
 		n.progress.applied = later(n.progress.applied, entry.Position{Term: e.GetTerm(), Index: e.GetIndex()})
 	}
 	a := Apply{Entries: m.GetEntries(), Receipt: Receipt{responses: m.GetResponses()}}

@@ -1,6 +1,9 @@
 package entry
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // A ForceOrder asks a replica to take part in a force. An operator's command sends it to every replica that answers: first with no
 // History, which changes nothing, and then again and again until one of them has a leader in that history.
@@ -20,7 +23,7 @@ type ForceOrder struct {
 type ForceReply struct {
 	// Unheard names coordinators that may have returned a verdict which the force would set aside. If there are any, the order was not taken.
 	Unheard []string `json:"unheard,omitempty"`
-	// NoCoordinator says that none is in reach to take note of the force. The order was not taken.
+	// NoCoordinator is set only by release 0.7.0, which takes no order unless a coordinator of that release is in reach.
 	NoCoordinator bool `json:"no_coordinator,omitzero"`
 	// History is one that the force could begin, if the replica is stuck. Best is the best log that it sees.
 	History History  `json:"history,omitzero"`
@@ -72,3 +75,6 @@ func JoinForceReplies(replies []ForceReply) (joined ForceReply) {
 func (m Member) Stuck() bool {
 	return !m.Excluded && (len(m.Waiting) > 0 || m.Damaged || m.HalfForced)
 }
+
+// WaitsFor says whose word a replica that is Waiting lacks.
+func (m Member) WaitsFor() string { return "waiting to hear from " + strings.Join(m.Waiting, ", ") }

@@ -174,9 +174,6 @@ type Member struct {
 	Recovering bool `json:"recovering,omitempty"`
 	// Waiting names the replicas that it must hear from before it takes part.
 	Waiting []string `json:"waiting,omitempty"`
-	// Unpromised names the coordinators whose word would let it go on without them, and MarksAhead those whose word rules that out.
-	Unpromised []string `json:"unpromised,omitempty"`
-	MarksAhead []string `json:"marks_ahead,omitempty"`
 	// Problem says why it cannot work, such as a full disk.
 	Problem string `json:"problem,omitempty"`
 	// Leads says that it takes itself for the leader.
@@ -201,8 +198,6 @@ type Member struct {
 	Unconfirmed uint64 `json:"unconfirmed,omitzero"`
 	// Unheard names the coordinators whose marks might confirm some of those. 0.5.1 does not say.
 	Unheard []string `json:"unheard,omitempty"`
-	// DoubtedAfter, unless it is 0, is the entry after which the others may have given up its log when they went on without it.
-	DoubtedAfter uint64 `json:"doubted_after,omitzero"`
 	// HalfForced says that a force was begun, and cannot finish by itself.
 	HalfForced bool `json:"half_forced,omitzero"`
 	// StandsBy says that it is a spare which no ledger has called on, and so can only guess at the members.

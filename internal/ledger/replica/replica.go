@@ -289,8 +289,6 @@ func (r *Replica) member() entry.Member {
 		applied := e.store.Applied()
 		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
 		own, _ := ask(e, func() entry.Member {
-			m.Unpromised, m.MarksAhead = e.node.Unproven()
-			m.DoubtedAfter = e.node.DoubtedAfter()
 			hangs = e.syncs.hangs()
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped

@@ -12,7 +12,7 @@ type Scan = func(entry.Range) (entry.Rows, error)
 // statusReply answers KindStatus. It tells a backup which coordinators' marks the replica has not heard.
 func (r *Replica) statusReply() (reply []byte, err error) {
 	m := r.member()
-	if m.Unconfirmed > 0 || m.DoubtedAfter > 0 {
+	if m.Unconfirmed > 0 {
 		_ = r.use(func(e *engine) { // With no engine, nothing is copied.
 			e.post(func() { m.Unheard, err = e.node.Unheard() })
 		})
