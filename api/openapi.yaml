@@ -334,7 +334,7 @@ paths:
       operationId: beginExtract
       tags: [audit]
       summary: Begin a search whose result is signed as complete
-      description: The page has no records. Until an upgrade from 0.5.1 is finished, the answer is not_found.
+      description: The page has no records.
       security: [{apiKey: [audit]}]
       parameters:
         - {name: up_to, in: query, required: true, description: The seq of a checkpoint's head., schema: {type: integer, format: int64, minimum: 0}}
@@ -1690,7 +1690,7 @@ paths:
           schema: {type: string}
         - name: lease_seconds
           in: query
-          description: From cluster version 3, ends the drain after so long. It does not shorten a drain that has no lease. A drain with none replaces a lease.
+          description: Ends the drain after so long. It does not shorten a drain that has no lease. A drain with none replaces a lease.
           schema: {type: integer, minimum: 0, maximum: 2147483647}
       responses:
         '200':
@@ -1713,7 +1713,7 @@ paths:
         - $ref: '#/components/parameters/node'
         - name: only_leases
           in: query
-          description: From cluster version 3, leaves any drain that has no lease.
+          description: Leaves any drain that has no lease.
           schema: {type: boolean}
       responses:
         '200':

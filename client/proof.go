@@ -18,7 +18,6 @@ func (c *Client) Checkpoint(ctx context.Context) (*api.Checkpoint, error) {
 }
 
 // CheckpointAt returns the checkpoint that the log had when it ended with a verdict, or the latest if it has not got that far.
-// A service of 0.5.1 or earlier always returns the latest.
 func (c *Client) CheckpointAt(ctx context.Context, seq uint64) (*api.Checkpoint, error) {
 	return get[api.Checkpoint](ctx, c, 0, fmt.Sprint("/v1/audit/checkpoint?up_to=", seq))
 }

@@ -143,6 +143,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 ## Release 0.6.0
 
 - [A cluster version](cluster-version.md)
+- [One earlier version to support](version-floor.md)
 - [A time that never steps](steady-time.md)
 - [One server's state as a pure fold](server-fold.md)
 - [The service's own faults](own-faults.md)

@@ -29,7 +29,7 @@ It exits with 4 while the archive has no record of the finish, which is in force
 			switch {
 			case refused && problem.Code == api.CodeConflict:
 				return &exitError{code: exitNo, message: problem.Detail}
-			case refused && problem.Code == api.CodeNotFound, err == nil && upgrade.Active < uint64(version.Newest):
+			case err == nil && upgrade.Active < uint64(version.Newest):
 				return &exitError{code: exitNo, message: "the coordinator that answered still runs an earlier release"}
 			case err != nil:
 				return err
@@ -41,9 +41,6 @@ It exits with 4 while the archive has no record of the finish, which is in force
 
 // writeUpgrade counts the verifiers of each release, and says what waits for the upgrade to be finished.
 func writeUpgrade(w io.Writer, s api.Status) {
-	if s.Upgrade.Active == 0 { // The coordinator runs 0.5.1.
-		return
-	}
 	var releases []string
 	counts := map[string]int{}
 	for _, v := range s.Verifiers {

@@ -95,7 +95,7 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 		if flawed {
 			fmt.Fprintln(w, "NOT VERIFIED:", flaw)
 			if errors.Is(flaw, evidence.ErrIncomplete) {
-				fmt.Fprintln(w, "Ask for a new extract, once its period has ended and any upgrade from 0.5.1 is finished. To check only the verdicts that this one has, give --allow-incomplete.")
+				fmt.Fprintln(w, "Ask for a new extract, once its period has ended. To check only the verdicts that this one has, give --allow-incomplete.")
 			}
 			return
 		}

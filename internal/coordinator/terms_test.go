@@ -24,5 +24,3 @@ func TestAChallengeSaysIfItsVerdictsLifeWasCut(t *testing.T) {
 		}
 	})
 }
-
-func ruleAndFormat(v *api.Verdict) []int { return []int{v.Rule, int(v.Evidence.Record[0])} }

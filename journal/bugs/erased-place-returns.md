@@ -42,3 +42,5 @@ At the ask, nothing tells that token from one that was never erased. To ignore e
 **Tests.** `TestAnErasedVerdictIsNoOriginOfTravel`, `TestACheckThatIsOpenDuringAnErasureSavesNoErasedPlace`, `TestASaveThatWasJudgedBeforeItsSubjectsErasureIsRefused`,
 `TestAnErasureCoversAVerdictThatIsSavedWhileItIsMade`, `TestAnErasureEndsHoweverBusyItsSubjectIs`, `TestAVerdictThatWasJudgedBeforeItsSubjectsErasureIsNotSetAside`,
 `TestAnErasedVerdictIsNoOriginOfTravelAfterARestore` and `TestCoordinatorsKnowOfEveryErasureOfABusyDay`.
+
+**Since 0.8.0** no cluster runs below version 3, so whatever needed an unfinished upgrade to it has [ended](../version-floor.md), with its test.

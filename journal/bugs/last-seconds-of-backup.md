@@ -12,3 +12,5 @@ No replica now makes such a pack until 4 s after its start, and after the epoch'
 A first fix held back only the leader, and left the gap to a follower that took over.
 
 **Tests.** `TestTheBackupGoesOnAtOnceAfterARestartOfAll`, `TestTheBackupGoesOnAtOnceThoughAnErasureCameJustBeforeTheRestart` and `TestARunningLedgerVoidsWhatItsCloneShipsEarly`. `TestKnownALossOfEveryReplicaLosesNoReturnedVerdict`, `TestKnownTheBackupGoesOnAtOnceAfterARestartDuringAnUpgrade` and `TestKnownARestoredLedgerIsBackedUpBeforeItTakesTheArchive` show the rest.
+
+**Since 0.8.0** no cluster runs below version 3, so whatever needed an unfinished upgrade to it has [ended](../version-floor.md), with its test.

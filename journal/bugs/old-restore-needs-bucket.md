@@ -12,3 +12,5 @@ From 0.5.1 any later restart did the same, until `upgrade finish`.
 **What is left.** That first time. A folder with no record may as well be one that an earlier release has just restored, and to serve it would [bring erased verdicts back](old-backup-awaits-no-list.md). Upgrade while the bucket works.
 
 **Tests.** `TestARestoredLedgerWaitsForTheListOnlyOnceDuringAnUpgrade`, and `TestKnownALedgerThatAnEarlierReleaseRestoredIsUpgradedWithoutItsArchive` for the rest.
+
+**Since 0.8.0** no cluster runs below version 3, so whatever needed an unfinished upgrade to it has [ended](../version-floor.md), with its test.

@@ -18,3 +18,5 @@ Salting at every finish was not taken: it would have every upgraded cluster writ
 The runbook for a theft makes one. `TestKnownAReplacedRecoveryKeyOpensBackupsUntilTheFinish` shows it.
 
 **Test.** `TestOnlyTheNewRecoveryKeyOpensLaterBackupsAndItOpensTheEarlierToo`, `TestARecoveryKeyThatTheEarlierReleaseReplacedIsShutOutAtTheFinish`, and `.ci/runbooks faults`.
+
+**Since 0.8.0** no cluster runs below version 3, so whatever needed an unfinished upgrade to it has [ended](../version-floor.md), with its test.

@@ -1,4 +1,4 @@
-# After going back, a restore can leave status failing (open)
+# After going back, a restore can leave status failing (ended)
 
 **Found by** an independent tester (a model) of the operator's tools, on a cluster.
 
@@ -9,3 +9,5 @@
 **Why it stays.** To list them only from cluster version 3 would let a late list, or the archive's, lose a closure in silence for as long as an upgrade lasts. That is worse than a status that fails.
 
 **Test.** `TestKnownNothingIsListedDuringAnUpgradeThatTheEarlierReleaseCannotMakeAgain`.
+
+**Since 0.8.0** no cluster runs below version 3, so whatever needed an unfinished upgrade to it has [ended](../version-floor.md), with its test.

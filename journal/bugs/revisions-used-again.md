@@ -26,3 +26,5 @@ Now a leader whose ledger has taken the archive also compares its log with the b
 The ruling was not used for this: it is written only with some flags, and the next one replaces it. The cost is one more listing of the backup in each new epoch after a `take-archive`. While an object lock keeps the given-up backup, each new epoch reads every list, and an object there that cannot be verified stops it.
 
 **Tests.** `TestNoRevisionOfALogThatIsGivenUpIsUsedAgain`, `TestNoRevisionIsUsedAgainThoughTheArchiveIsTakenBeforeTheLeaderSeesTheRollback` and `TestAnAbandonedRecoverysErasuresComeFirstThoughTheArchiveIsTakenBeforeTheLeaderSeesIt`.
+
+**Since 0.8.0** no cluster runs below version 3, so whatever needed an unfinished upgrade to it has [ended](../version-floor.md), with its test.

@@ -3,7 +3,7 @@ package roll
 import "regioncheck/api"
 
 // runs has each verifier's last run before its restart, as one cell saw it. A coordinator tells none if it does not hear
-// the verifier, or is of release 0.5.1, and the next question may go to another.
+// the verifier, and the next question may go to another.
 type runs map[string]string
 
 func (r runs) note(status api.Status) {

@@ -197,7 +197,7 @@ func (w *Walk) drainAndRestart(ctx context.Context, wave Wave, shares []share) e
 	}
 	for _, name := range wave.Verifiers {
 		if !slices.ContainsFunc(shares, func(s share) bool { return s.runs[name] != "" }) {
-			return fmt.Errorf("a restart of %s could not be seen: it is down, or the coordinators need an upgrade from 0.5.1 first", name)
+			return fmt.Errorf("a restart of %s could not be seen: it is down", name)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)

@@ -129,7 +129,7 @@ func (e *engine) place() {
 	var ranked []placement.Candidate
 	if e.status.Leader {
 		network.Leader, network.Queue = name, max(m.late(now), e.peers.queue())
-		// Verdicts would wait for an heir that serves nobody yet, and one of 0.5.1 says that it is fit meanwhile.
+		// Verdicts would wait for an heir that serves nobody yet.
 		ranked = slices.DeleteFunc(network.Rank(), func(c placement.Candidate) bool {
 			return c.Name != name && now.Sub(m.fitSince[c.Name]) < cmp.Or(e.cfg.Settle, settle)
 		})

@@ -140,7 +140,7 @@ const (
 	kindHearing
 )
 
-// roundMarks are set in every call's round. Without them, a verifier of 0.5.1 would hold back flags and relays.
+// roundMarks are set in every call's round. A call without them is malformed.
 const roundMarks = 1<<63 | 1<<62
 
 // roundMayRest is set in a call's round for Call.MayRest.
