@@ -33,27 +33,31 @@ type SessionConfig struct {
 	// Check adds the device's present position to the ask and makes one check, as with client.Client.Check.
 	// It must end with its context. A session never calls it twice at once.
 	Check func(context.Context, api.Ask) (*api.Verdict, error)
-	// Previous is where all of the subject's sessions keep their newest verdict. Without it travel is followed only
-	// within this session, and signing out clears a doubt.
+	// Previous is where all of the subject's sessions keep their newest verdict. It is required: see also NoStore.
 	Previous PreviousStore
 }
 
 // A PreviousStore keeps one token for one subject, such as in a column of the tenant's table of accounts.
-// An error of either method fails the check, and so does a Load that does not show the Save before it.
+// An error of either method fails the check.
 type PreviousStore interface {
-	// Load returns the token that was last saved, or "" if there is none.
+	// Load returns the token, or "" if there is none.
 	Load(context.Context) (string, error)
-	Save(ctx context.Context, token string) error
+	// Swap stores next if the token is still old, and reports whether it did. It must compare and store in one atomic step,
+	// as UPDATE with WHERE does. An old of "" stands for no token.
+	Swap(ctx context.Context, old, next string) (bool, error)
 }
 
-// ownPrevious is the store of a session that was given none.
+// NoStore is the Previous of one session that shares nothing. Travel is then followed only within that session, so signing
+// out clears impossible_travel, and two devices are never compared.
+func NoStore() PreviousStore { return new(ownPrevious) }
+
 type ownPrevious struct{ token string }
 
 func (p *ownPrevious) Load(context.Context) (string, error) { return p.token, nil }
 
-func (p *ownPrevious) Save(_ context.Context, token string) error {
-	p.token = token
-	return nil
+func (p *ownPrevious) Swap(_ context.Context, _, next string) (bool, error) {
+	p.token = next
+	return true, nil
 }
 
 // A Session keeps one subject's newest verdict fresh, so that a wager waits for no check. It is safe for concurrent use.
@@ -98,7 +102,7 @@ func NewSession(config SessionConfig) (*Session, error) {
 		return nil, fmt.Errorf("%w: a session needs a Want with a SubjectKey", ErrBadWant)
 	}
 	if config.Previous == nil {
-		config.Previous = new(ownPrevious)
+		return nil, fmt.Errorf("%w: a session needs Previous, the store that all of the subject's sessions share, or else NoStore()", ErrBadWant)
 	}
 	return &Session{config: config, turn: make(chan struct{}, 1)}, nil
 }
@@ -246,30 +250,47 @@ func (s *Session) postponement(ctx context.Context, pass *checkResult, failure e
 func (s *Session) check(ctx context.Context, address string, trigger api.Trigger) (*checkResult, *Location) {
 	ctx, cancel := context.WithTimeout(ctx, stepLimit)
 	defer cancel()
+	var replaced *string
 	for {
-		if result, found := s.tryCheck(ctx, address, trigger); !errors.Is(result.err, errOvertaken) {
+		_, news := s.state()
+		previous, err := s.loadPrevious(ctx, replaced)
+		if err != nil {
+			return &checkResult{address: address, news: news, err: err}, nil
+		}
+		result, found := s.tryCheck(ctx, address, trigger, previous)
+		result.news = news
+		if !errors.Is(result.err, errOvertaken) {
 			return result, found
 		}
+		replaced = &previous
 	}
 }
 
-// errOvertaken says that another session saved a verdict during a check, so the service has not compared the two.
+// errOvertaken says that another session stored a verdict during a check, so the service has not compared the two.
 // A refusal stands all the same, but a pass must be checked again.
 var errOvertaken = errors.New("another session has checked meanwhile")
 
-func (s *Session) tryCheck(ctx context.Context, address string, trigger api.Trigger) (*checkResult, *Location) {
-	_, news := s.state()
-	failed := func(err error) *checkResult { return &checkResult{address: address, news: news, err: err} }
+// loadPrevious takes the token that a swap has just found replaced, if any. A store that still gives that one would have the
+// check repeated for ever.
+func (s *Session) loadPrevious(ctx context.Context, replaced *string) (string, error) {
 	previous, err := s.config.Previous.Load(ctx)
 	if err != nil {
-		return failed(fmt.Errorf("load the previous verdict: %w", err)), nil
+		return "", fmt.Errorf("load the previous verdict: %w", err)
 	}
+	if replaced != nil && previous == *replaced {
+		return "", errors.New("the store of previous verdicts refused to swap the token that it still loads: it lags, or lacks the subject's row")
+	}
+	return previous, nil
+}
+
+func (s *Session) tryCheck(ctx context.Context, address string, trigger api.Trigger, previous string) (*checkResult, *Location) {
+	failed := func(err error) *checkResult { return &checkResult{address: address, err: err} }
 	verdict, err := s.obtain(ctx, s.ask(address, trigger, previous))
 	if err != nil {
 		return failed(err), nil
 	}
 	chosen := slices.IndexFunc(s.config.Wants, func(w Want) bool { return w.Region == verdict.Region })
-	result := &checkResult{address: address, news: news, token: verdict.Token, want: s.config.Wants[max(chosen, 0)]}
+	result := &checkResult{address: address, token: verdict.Token, want: s.config.Wants[max(chosen, 0)]}
 	result.want.Address = api.Addresses{address}
 	found, err := s.weigh(ctx, result)
 	if err == nil || errors.Is(err, ErrStale) { // At the border a true verdict has no life at all.
@@ -281,19 +302,14 @@ func (s *Session) tryCheck(ctx context.Context, address string, trigger api.Trig
 	return result, found
 }
 
-// obtain makes the check, and repeats it without what the service cannot take.
+// obtain makes the check, and repeats it without a previous verdict whose signing key has been revoked.
 func (s *Session) obtain(ctx context.Context, ask api.Ask) (*api.Verdict, error) {
 	verdict, err := s.config.Check(ctx, ask)
-	switch problem, refused := errors.AsType[*api.Problem](err); {
-	case refused && problem.Code == api.CodeBadPrevious && ask.Previous != "": // Its signing key has been revoked.
+	if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeBadPrevious && ask.Previous != "" {
 		ask.Previous = ""
-	case refused && problem.Code == api.CodeConflict && ask.Trigger != "": // Both need cluster version 2.
-		ask.Trigger = ""
-		ask.Previous = ""
-	default:
-		return verdict, err
+		return s.config.Check(ctx, ask)
 	}
-	return s.obtain(ctx, ask)
+	return verdict, err
 }
 
 // remember takes a token that the gate has found true. It refuses an earlier one, which the subject may have kept.
@@ -306,22 +322,12 @@ func (s *Session) remember(ctx context.Context, token, previous string, passes b
 		return fmt.Errorf("%w: the session has had it, or a later one", ErrStale)
 	}
 	s.newestSeq = claims.Seq
-	switch stored, err := s.config.Previous.Load(ctx); {
-	case err != nil:
-		return fmt.Errorf("load the previous verdict again: %w", err)
-	case stored != previous && passes:
+	swapped, err := s.config.Previous.Swap(ctx, previous, token)
+	if err != nil {
+		return fmt.Errorf("store the verdict as the previous one: %w", err)
+	}
+	if !swapped && passes {
 		return errOvertaken
-	case stored != previous:
-		return nil
-	}
-	if err := s.config.Previous.Save(ctx, token); err != nil {
-		return fmt.Errorf("save the verdict as the previous one: %w", err)
-	}
-	switch stored, err := s.config.Previous.Load(ctx); {
-	case err != nil:
-		return fmt.Errorf("load the saved verdict: %w", err)
-	case stored == previous: // The next ask would lack this verdict, and so its travel.
-		return errors.New("the store of previous verdicts does not return what it has just saved")
 	}
 	return nil
 }

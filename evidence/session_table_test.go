@@ -33,6 +33,7 @@ type sessionPlay struct {
 	stored   string
 	storeErr error
 	behind   bool
+	raced    bool
 }
 
 func newSessionPlay(t *testing.T) *sessionPlay {
@@ -44,11 +45,16 @@ func newSessionPlay(t *testing.T) *sessionPlay {
 
 func (p *sessionPlay) Load(context.Context) (string, error) { return p.stored, p.storeErr }
 
-func (p *sessionPlay) Save(_ context.Context, token string) error {
-	if !p.behind {
-		p.stored = token
+func (p *sessionPlay) Swap(_ context.Context, old, next string) (bool, error) {
+	if p.raced {
+		p.raced = false
+		p.stored = p.newVerdict("REJECTED")
 	}
-	return p.storeErr
+	swaps := p.storeErr == nil && !p.behind && p.stored == old
+	if swaps {
+		p.stored = next
+	}
+	return swaps, p.storeErr
 }
 
 func (p *sessionPlay) open() {
@@ -147,6 +153,7 @@ func (p *sessionPlay) take(step string) {
 	case "store":
 		p.storeErr = map[string]error{"down": errStoreDown}[words[1]]
 		p.behind = words[1] == "behind"
+		p.raced = words[1] == "raced"
 	default:
 		require.Fail(p.t, "unknown step", step)
 	}

@@ -45,7 +45,7 @@ func newBettor(t *testing.T, s *service) *bettor {
 	elsewhere.Region = "US-NJ"
 	var err error
 	b.Session, err = evidence.NewSession(evidence.SessionConfig{
-		Gate: &evidence.Gate{Keys: s.keys}, Wants: []evidence.Want{elsewhere, colorado}, NearKm: 500,
+		Gate: &evidence.Gate{Keys: s.keys}, Wants: []evidence.Want{elsewhere, colorado}, NearKm: 500, Previous: evidence.NoStore(),
 		Check: func(_ context.Context, ask api.Ask) (*api.Verdict, error) {
 			time.Sleep(checkTime)
 			b.mu.Lock()

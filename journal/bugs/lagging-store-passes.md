@@ -12,4 +12,6 @@
 
 **Cost.** One more load for each check. A store whose lag shows only to other connections is not noticed.
 
-**Test.** "nothing passes while the store does not show a save", in `api/session-cases.json`, which all three languages play.
+**Later.** [A swap](../session-store.md) has replaced that load.
+
+**Test.** "nothing passes, and no check is repeated, while the store is behind", in `api/session-cases.json`, which all three languages play.

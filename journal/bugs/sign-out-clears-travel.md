@@ -12,4 +12,4 @@
 
 **Test.** The cases about a sign-out and a store in `api/session-cases.json`, and `wager.test.ts`.
 
-**What is left.** A session that is given no store still forgets. `TestKnownSigningOutForgetsThePreviousVerdictWithoutAStore` is expected to fail.
+**Later.** A session that was given no store still forgot. [It now requires one](../session-store.md), or an explicit none.

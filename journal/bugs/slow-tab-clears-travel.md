@@ -10,11 +10,13 @@
 
 **Cost.** A slow device can run out of time while another of the same subject checks every few seconds.
 
-**Left.** The store has no compare-and-set, so two checks that end within one write to it are each compared only with the verdict before them. A second tester (a model) showed that an overtaken pass whose repeat fails is never compared either. It passes no wager itself.
+**Later.** Two checks that ended within one write to the store were each compared only with the verdict before them. [A swap](../session-store.md) has replaced the second load, and closes that.
+
+**Left.** A second tester (a model) showed that an overtaken pass whose repeat fails is never compared either. It passes no wager itself.
 
 That gives a cheater nothing: he could as well have left that check unfinished, and every verdict that passes is still compared with the last one that was saved. Nor can a session mend it.
 An ask has one `previous`. To save the overtaken verdict would drop the other session's, which may have passed wagers or hold a doubt, and is the bug above.
 
 **Test.** Three cases in `api/session-cases.json`, and "a check that a later one has overtaken takes no bet" for the example.
 
-What is left shows in `TestKnownChecksThatEndWithinOneWriteAreNotCompared` and `TestKnownAnOvertakenCheckWhoseRepeatFailsIsNeverCompared`.
+What is left shows in `TestKnownAnOvertakenCheckWhoseRepeatFailsIsNeverCompared`.

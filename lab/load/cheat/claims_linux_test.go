@@ -64,7 +64,7 @@ func (b *book) player(t *testing.T, subject string, at geo.Point, zonesByDevice 
 	}
 	var err error
 	p.session, err = evidence.NewSession(evidence.SessionConfig{
-		Gate: b.gate, NearKm: 2500,
+		Gate: b.gate, NearKm: 2500, Previous: evidence.NoStore(),
 		Wants: []evidence.Want{{Tenant: sandbox.Tenant, Subject: subject, SubjectKey: new(key.Public().String()), Region: "US-CO", ZonesByDevice: zonesByDevice}},
 		Check: func(ctx context.Context, ask api.Ask) (_ *api.Verdict, err error) {
 			ask.Device = &api.DevicePosition{Position: api.Point(p.Disguise), AccuracyKm: 0.02, MeasuredAt: time.Now()}

@@ -31,18 +31,21 @@ export interface SessionConfig {
   /** Adds the device's present position to the ask and makes one check. The signal aborts when the session gives it up. */
   check: (ask: Ask, signal: AbortSignal) => Promise<Verdict>;
   /**
-   * Where all of the subject's sessions keep their newest verdict. Without it travel is followed only within this
-   * session, and signing out clears a doubt.
+   * Where all of the subject's sessions keep their newest verdict. With "none", travel is followed only within this
+   * session, so signing out clears `impossible_travel`, and two devices are never compared.
    */
-  previous?: PreviousStore;
+  previous: PreviousStore | "none";
 }
 
 /** Keeps one token for one subject, such as in a column of the tenant's table of accounts. A failure of either method fails the check. */
 export interface PreviousStore {
-  /** Gives the token that was last saved, if there is one. A check fails if its own save does not show. */
+  /** Gives the token, if there is one. */
   load(): Promise<string | null | undefined> | string | null | undefined;
-  /** A promise that it returns is waited for. */
-  save(token: string): unknown;
+  /**
+   * Stores `next` if the token is still `old`, and says whether it did. It must compare and store in one atomic step, as
+   * UPDATE with WHERE does. An `old` of "" stands for no token.
+   */
+  swap(old: string, next: string): Promise<boolean> | boolean;
 }
 
 /** What a check ended with. `news` is the session's count when it began. */
@@ -84,7 +87,7 @@ export class Session {
     if (!first?.subjectKey) throw new GateError("bad_want", "a session needs a want with a subjectKey");
     this.#config = config;
     this.#first = first;
-    this.#previous = config.previous ?? ownStore();
+    this.#previous = storeOf(config.previous);
   }
 
   /** `Gate.locate` for a request from that address. It checks first unless the session holds a fresh pass for the address. */
@@ -179,11 +182,14 @@ export class Session {
   }
 
   /**
-   * If another session saves a verdict during the check, the service has not compared the two. A refusal stands all the
-   * same, but a pass is checked again.
+   * If another session stores a verdict during the check, the service has not compared the two. A refusal stands all the
+   * same, but a pass is checked again. `replaced` is then the token that the swap did not find.
    */
-  async #obtainNext(address: string, trigger: Trigger, left: Cancellation): Promise<Obtained> {
-    const previous = await this.#load();
+  async #obtainNext(address: string, trigger: Trigger, left: Cancellation, replaced?: string): Promise<Obtained> {
+    const previous = (await this.#previous.load()) ?? "";
+    if (previous === replaced) {
+      throw new Error("the store of previous verdicts refused to swap the token that it still loads: it lags, or lacks the subject's row");
+    }
     const { token, region } = await this.#obtain(this.#ask(address, trigger, previous), left.toSignal());
     left.throwIfAborted();
     const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address };
@@ -192,45 +198,35 @@ export class Session {
       if (error instanceof GateError && error.code === "stale") await this.#remember(token, previous);
       throw error;
     });
-    const saved = await this.#remember(token, previous);
-    return saved || found.result === "neither" ? { token, want, found } : this.#obtainNext(address, trigger, left);
+    const stored = await this.#remember(token, previous);
+    return stored || found.result === "neither" ? { token, want, found } : this.#obtainNext(address, trigger, left, previous);
   }
 
-  async #load(): Promise<string | undefined> {
-    const stored = (await this.#previous.load()) ?? "";
-    return stored === "" ? undefined : stored;
-  }
-
-  /** Makes the check, and repeats it without what the service cannot take. */
+  /** Makes the check, and repeats it without a previous verdict whose signing key has been revoked. */
   async #obtain(ask: Ask, signal: AbortSignal): Promise<Verdict> {
     signal.throwIfAborted();
     try {
       return await this.#config.check({ ...ask }, signal);
     } catch (error) {
-      const code = error instanceof ProblemError && error.code;
-      // Its signing key has been revoked.
-      if (code === "bad_previous" && ask.previous) return this.#obtain({ ...ask, previous: undefined }, signal);
-      // Both need cluster version 2.
-      if (code === "conflict" && ask.trigger) return this.#obtain({ ...ask, trigger: undefined, previous: undefined }, signal);
+      if (error instanceof ProblemError && error.code === "bad_previous" && ask.previous) return this.#obtain({ ...ask, previous: undefined }, signal);
       throw error;
     }
   }
 
   /**
-   * Saves a token that the gate has found true, unless the store has changed, and says whether it did. It refuses an
+   * Stores a token that the gate has found true, unless the store has changed, and says whether it did. It refuses an
    * earlier one, which the subject may have kept.
    */
-  async #remember(token: string, previous?: string): Promise<boolean> {
+  async #remember(token: string, previous: string): Promise<boolean> {
     const claims = decodeJwt<Claims>(token);
     if (!(claims.seq > this.#newestSeq && follows(claims, previous))) {
       throw new GateError("stale", "the verdict is not fresh: the session has had it, or a later one");
     }
     this.#newestSeq = claims.seq;
-    if ((await this.#load()) !== previous) return false;
-    await this.#previous.save(token);
-    // Otherwise the next ask would lack this verdict, and so its travel.
-    if ((await this.#load()) === previous) throw new Error("the store of previous verdicts does not return what it has just saved");
-    return true;
+    const swapped: unknown = await this.#previous.swap(previous, token);
+    // A database's result is truthy even if it changed no row.
+    if (typeof swapped !== "boolean") throw new TypeError("previous.swap must give true or false");
+    return swapped;
   }
 
   async #weigh(result: Omit<Obtained, "found"> | { error: unknown }): Promise<Location> {
@@ -238,7 +234,7 @@ export class Session {
     return this.#config.gate.locate(result.token, result.want, this.#config.nearKm);
   }
 
-  #ask(address: string, trigger: Trigger, previous?: string): Ask {
+  #ask(address: string, trigger: Trigger, previous: string): Ask {
     const { wants, nearKm } = this.#config;
     const { region, subject, subjectKey, context, policy, zonesByDevice } = this.#first;
     return {
@@ -251,19 +247,31 @@ export class Session {
       expect_address: address,
       near_km: nearKm,
       trigger,
-      previous,
+      previous: previous === "" ? undefined : previous,
     };
   }
 }
 
-/** The store of a session that was given none. */
+function storeOf(previous: Partial<PreviousStore> | "none" | undefined): PreviousStore {
+  if (previous === "none") return ownStore();
+  if (typeof previous?.load === "function" && typeof previous.swap === "function") return previous as PreviousStore;
+  throw new GateError("bad_want", `a session needs previous: a store with load and swap that all of the subject's sessions share, or else "none"`);
+}
+
+/** The store of a session that shares nothing. */
 function ownStore(): PreviousStore {
-  let saved: string | undefined;
-  return { load: () => saved, save: (token) => (saved = token) };
+  let token = "";
+  return {
+    load: () => token,
+    swap: (_, next) => {
+      token = next;
+      return true;
+    },
+  };
 }
 
 /** Whether a verdict is later than a stored one. That may be of another cell, whose numbers say nothing here, so a later date will do too. */
-function follows(claims: Claims, stored = ""): boolean {
+function follows(claims: Claims, stored: string): boolean {
   try {
     const earlier = decodeJwt<Claims>(stored);
     return !(claims.seq <= earlier.seq && claims.iat <= earlier.iat);

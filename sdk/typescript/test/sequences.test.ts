@@ -29,8 +29,8 @@ function tokenOf(kid: string, changes = {}): string {
 
 function codeOf(error: unknown): string {
   if (error instanceof GateError || error instanceof ProblemError) return error.code;
-  if (String(error).includes("just saved")) return "store_behind";
-  return /timeout|closed|store_down/.exec(String(error).toLowerCase())?.[0] ?? String(error);
+  if (String(error).includes("still loads")) return "store_behind";
+  return /timeout|closed|store_down|typeerror/.exec(String(error).toLowerCase())?.[0] ?? String(error);
 }
 
 /** A call's step may end with its `timeoutMs`. */
@@ -54,10 +54,13 @@ async function playSession(t: TestContext, steps: string[]): Promise<void> {
 
   const store = { state: "up", token: undefined as string | undefined };
   const reach = () => (store.state !== "down" ? Promise.resolve(store) : Promise.reject(new Error("store_down")));
-  const save = async (token: string) => {
-    if ((await reach()).state === "up") store.token = token;
+  const swap = async (old: string, next: string) => {
+    if ((await reach()).state === "raced") Object.assign(store, { state: "up", token: newVerdict("REJECTED") });
+    const swaps = store.state === "up" && (store.token ?? "") === old;
+    if (swaps) store.token = next;
+    return store.state === "careless" ? ({ rowCount: 0 } as never) : swaps;
   };
-  const previous = { load: async () => (await reach()).token, save };
+  const previous = { load: async () => (await reach()).token, swap };
   const asks: Ask[] = [];
   const verdicts: string[] = [];
   const newVerdict = (outcome: string) => {
@@ -107,6 +110,10 @@ for (const { name, steps } of cases) test(`session: ${name}`, (t) => playSession
 test("session: a caller that leaves fails no other", (t) => playSession(t, [
   "locate a home 2000", "asks sign_in -", "locate b home 1000", "locate c home", "wait 1", "ends b timeout", "wait 1", "ends a timeout",
   "asks sign_in -", "answer CONFIRMED", "ends c confirmed",
+]));
+
+test("session: a database's result is not taken for a swap", (t) => playSession(t, [
+  "store careless", "locate a home", "asks sign_in -", "answer CONFIRMED", "ends a typeerror",
 ]));
 
 for (const { name, steps } of keyCases) {

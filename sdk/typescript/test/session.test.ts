@@ -31,7 +31,7 @@ async function signIn(t: TestContext) {
   };
   const service: { answer: (ask: Ask) => Promise<Verdict> } = { answer: () => verdict("CONFIRMED") };
   const wants = ["US-NJ", "US-CO"].map((region) => ({ tenant: "northline", subject: "ann", subjectKey: "key", context: "", region }));
-  const session = new Session({ gate, wants, nearKm: 500, check: (ask) => (asks.push({ ...ask, at: Date.now() }), service.answer(ask)) });
+  const session = new Session({ gate, wants, nearKm: 500, previous: "none", check: (ask) => (asks.push({ ...ask, at: Date.now() }), service.answer(ask)) });
   const bet = async (address = home) => {
     const before = asks.length;
     return session.locate(address).then(({ result }) => result + (asks.length > before ? " after a check" : ""), String);
@@ -102,4 +102,12 @@ test("a pass outlasts retry-later, but not its own life or news of the device", 
   service.answer = full;
   await assert.rejects(session.recheck(home, "movement"));
   assert.match(await bet(), /overloaded/);
+});
+
+test("a session needs a store that swaps, or an explicit none", () => {
+  const wants = [{ tenant: "northline", subject: "ann", subjectKey: "key", context: "", region: "US-CO" }];
+  const config = { gate: new Gate({ keys: () => assert.fail() }), wants, nearKm: 500, check: () => assert.fail() };
+  for (const previous of [undefined, null, "", "None", { load: () => "", save: () => undefined }]) {
+    assert.throws(() => new Session({ ...config, previous: previous as never }), { code: "bad_want" });
+  }
 });

@@ -76,17 +76,12 @@ public final class Session implements AutoCloseable {
   private volatile boolean closed;
   private Future<?> timer;
 
-  /** Makes a session that follows travel only until it is closed, so that signing out clears a doubt. Prefer to give it a store. */
-  public Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers) {
-    this(gate, wants, nearKm, check, timers, PreviousStore.inMemory());
-  }
-
   /**
    * Makes a session, which checks at its first call.
    *
    * @param wants one for each region that the subject may be in. They differ only in region, regionHash and zonesHashes.
    * @param timers waits for the timers' checks. Share it among sessions, with a thread for each check that may be under way.
-   * @param previous where all of the subject's sessions keep their newest verdict.
+   * @param previous where all of the subject's sessions keep their newest verdict, or else {@link PreviousStore#none}.
    */
   public Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers, PreviousStore previous) {
     this(gate, wants, nearKm, check, timers, previous, new TimeLimit(STEP_LIMIT));
@@ -243,18 +238,22 @@ public final class Session implements AutoCloseable {
   private Result checkNow(String address, Trigger trigger) throws InterruptedException {
     long newsAtStart = news.get();
     try {
-      return new Result(address, newsAtStart, stepLimit.run("the check", () -> obtain(address, trigger)), null);
+      return new Result(address, newsAtStart, stepLimit.run("the check", () -> obtain(address, trigger, null)), null);
     } catch (GateException | IOException | RuntimeException e) {
       return new Result(address, newsAtStart, null, e);
     }
   }
 
   /**
-   * If another session saves a verdict during the check, the service has not compared the two. A refusal stands all the
-   * same, but a pass is checked again.
+   * If another session stores a verdict during the check, the service has not compared the two. A refusal stands all the
+   * same, but a pass is checked again. Replaced is then the token that the swap did not find.
    */
-  private Obtained obtain(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
-    String previous = loadPrevious();
+  private Obtained obtain(String address, Trigger trigger, String replaced) throws GateException, IOException, InterruptedException {
+    requireTimeLeft();
+    String previous = Objects.requireNonNullElse(store.load(), "");
+    if (previous.equals(replaced)) {
+      throw new IOException("the store of previous verdicts refused to swap the token that it still loads: it lags, or lacks the subject's row");
+    }
     Verdict verdict = ask(address, trigger, previous);
     Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0)).address(address);
     Location found;
@@ -267,58 +266,45 @@ public final class Session implements AutoCloseable {
       throw e;
     }
     boolean stands = remember(verdict.token(), previous) || found.result() == Decision.NEITHER;
-    return stands ? new Obtained(verdict.token(), want, found) : obtain(address, trigger);
+    return stands ? new Obtained(verdict.token(), want, found) : obtain(address, trigger, previous);
   }
 
-  private String loadPrevious() throws IOException, InterruptedException {
-    if (Thread.interrupted()) { // The check's time is up, so it must not be made again.
+  /** A check whose time is up must not be made again, nor change the store. */
+  private static void requireTimeLeft() throws InterruptedException {
+    if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    String stored = store.load();
-    return "".equals(stored) ? null : stored;
   }
 
-  /** Makes the check, and repeats it without what the service cannot take. What is null is left out. */
+  /** Makes the check, and repeats it without a previous verdict whose signing key has been revoked. */
   private Verdict ask(String address, Trigger trigger, String previous) throws IOException, InterruptedException {
-    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList()).expectAddress(address).nearKm(nearKm);
-    if (trigger != null) {
-      ask.trigger(trigger);
-    }
+    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList()).expectAddress(address).nearKm(nearKm).trigger(trigger);
     try {
-      return check.run(previous == null ? ask : ask.previous(previous));
+      return check.run(previous.isEmpty() ? ask : ask.previous(previous));
     } catch (ProblemException e) {
-      if (previous != null && "bad_previous".equals(e.code())) {
-        return ask(address, trigger, null); // Its signing key has been revoked.
-      }
-      if (trigger != null && "conflict".equals(e.code())) {
-        return ask(address, null, null); // Both need cluster version 2.
+      if (!previous.isEmpty() && "bad_previous".equals(e.code())) {
+        return ask(address, trigger, "");
       }
       throw e;
     }
   }
 
   /**
-   * Saves a token that the gate has found true, unless the store has changed, and says whether it did. It refuses an
+   * Stores a token that the gate has found true, unless the store has changed, and says whether it did. It refuses an
    * earlier one, which the subject may have kept.
    */
   private boolean remember(String token, String previous) throws GateException, IOException, InterruptedException {
     Claims claims = Gate.claimsOf(token);
     boolean newest = follows(claims, previous) && claims.seq() > newestSeq.getAndAccumulate(claims.seq(), Math::max);
     GateException.require(newest, Code.STALE, "the verdict is not fresh: the session has had it, or a later one");
-    if (!Objects.equals(loadPrevious(), previous)) {
-      return false;
-    }
-    store.save(token);
-    if (Objects.equals(loadPrevious(), previous)) { // The next ask would lack this verdict, and so its travel.
-      throw new IOException("the store of previous verdicts does not return what it has just saved");
-    }
-    return true;
+    requireTimeLeft();
+    return store.swap(previous, token);
   }
 
   /** Says whether a verdict is later than a stored one. That may be of another cell, whose numbers say nothing here, so a later date will do too. */
   private static boolean follows(Claims claims, String stored) {
     try {
-      Claims earlier = stored == null ? null : Gate.claimsOf(stored);
+      Claims earlier = stored.isEmpty() ? null : Gate.claimsOf(stored);
       return earlier == null || claims.seq() > earlier.seq() || claims.iat() > earlier.iat();
     } catch (IndexOutOfBoundsException | IllegalArgumentException | JsonParseException e) {
       return true;

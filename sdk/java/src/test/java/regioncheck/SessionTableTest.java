@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -90,6 +91,7 @@ class SessionTableTest {
     private volatile String stored;
     private volatile boolean storeDown;
     private volatile boolean storeBehind;
+    private volatile boolean storeRaced;
 
     @Override
     public String load() throws IOException {
@@ -100,11 +102,16 @@ class SessionTableTest {
     }
 
     @Override
-    public void save(String token) throws IOException {
-      load();
-      if (!storeBehind) {
-        stored = token;
+    public boolean swap(String old, String next) throws IOException {
+      if (storeRaced) {
+        storeRaced = false;
+        stored = newVerdict("REJECTED");
       }
+      boolean swaps = old.equals(Objects.requireNonNullElse(load(), "")) && !storeBehind;
+      if (swaps) {
+        stored = next;
+      }
+      return swaps;
     }
 
     private Session open() {
@@ -162,6 +169,7 @@ class SessionTableTest {
         case "store" -> {
           storeDown = "down".equals(words[1]);
           storeBehind = "behind".equals(words[1]);
+          storeRaced = "raced".equals(words[1]);
         }
         default -> throw new AssertionError(words[0]);
       }
@@ -203,7 +211,7 @@ class SessionTableTest {
       } catch (IllegalStateException e) {
         return "closed";
       } catch (IOException e) {
-        return e.getMessage().contains("just saved") ? "store_behind" : e.getMessage();
+        return e.getMessage().contains("still loads") ? "store_behind" : e.getMessage();
       }
     }
   }

@@ -36,7 +36,7 @@ class SessionTest {
       return super.schedule(task, delay, unit);
     }
   };
-  private final Session session = new Session(issuer.gate, List.of(Issuer.wantIn("US-NJ"), Issuer.WANT), 2500, this::check, timers);
+  private final Session session = new Session(issuer.gate, List.of(Issuer.wantIn("US-NJ"), Issuer.WANT), 2500, this::check, timers, PreviousStore.none());
 
   private Verdict check(Ask ask) throws IOException {
     asks.add(ask.json());
