@@ -41,6 +41,8 @@ type StatedDevice struct {
 	// AgeSeconds is from MeasuredAt to the challenge's issue, rounded away from zero, or before DatedRule up.
 	// It is negative if the device's clock is ahead.
 	AgeSeconds int64 `json:"age_seconds,omitzero"`
+	// Excluded says that the discs of two valid reports each miss the circle of Position and AccuracyKm. It needs DiscsRule.
+	Excluded bool `json:"excluded,omitzero"`
 	// StatedBy is always StatedByTenant, as a reminder that the position was not measured.
 	StatedBy string `json:"stated_by"`
 }
@@ -53,7 +55,8 @@ type Decision string
 
 // The decisions.
 const (
-	// DecisionConfirmed is a CONFIRMED verdict that is clear of any zones, whatever else the device says.
+	// DecisionConfirmed is a CONFIRMED verdict that is clear of any zones. Since DiscsRule, neither its device nor its travel
+	// speaks against it. Before, they only add a Doubt.
 	DecisionConfirmed Decision = "confirmed"
 	// DecisionNear rests on the device, which says that it is wholly inside. Timing proves the key near, and does not contradict it.
 	DecisionNear    Decision = "near"

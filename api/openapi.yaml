@@ -2308,7 +2308,7 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by. That is now 4 if it has travel or a dated device, and otherwise 3.
+            The version of the rules that it was judged by. That is now 5 if it has travel or a device, and otherwise 3.
             It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
@@ -2392,11 +2392,11 @@ components:
     Decision:
       description: >-
         What the verdict and the ask's device show together. It comes with near_km. near rests on the device's own
-        position, and is never CONFIRMED.
+        position, and is never CONFIRMED. From rule 5 on, a CONFIRMED whose device or travel speaks against it is neither.
       type: string
       enum: [confirmed, near, neither]
     Doubt:
-      description: 'The cause of neither, and absent with near. With confirmed it can only be about the device or travel.'
+      description: 'The cause of neither, and absent with near. With confirmed it is no_device or device_vague, or before rule 5 any about the device or travel.'
       type: string
       enum: [other_address, unmeasured, too_far, in_zone, impossible_travel, device_flagged, device_stale, no_device,
         device_outside, device_vague, device_contradicted, zones_unproven]
@@ -2421,7 +2421,7 @@ components:
         max_seconds: {type: integer, minimum: 0, maximum: 86400, description: The longest life.}
     LifeSeconds:
       description: >-
-        How long after iat the verdict is fresh. It comes with trigger, zones, travel, recheck, or a device's date or flags.
+        How long after iat the verdict is fresh. It comes with trigger, zones, travel, recheck, a device's date or flags, or rule 5.
         It overrules exp, but only for a reader that weighs all of those. Where another would wrongly take the verdict, exp is 1.
       type: integer
       format: int64
@@ -2497,6 +2497,7 @@ components:
         km_inside:
           description: 'How far the position is inside the border, rounded down to a metre. It is zero or less outside.'
           type: number
+        excluded: {type: boolean, description: 'The discs of two valid reports each miss the position and its accuracy, from rule 5 on. It gives the doubt device_contradicted.'}
         stated_by: {type: string, const: tenant, description: A reminder that the position was not measured.}
     Reference:
       description: What the tenant's other location check said. It changes nothing in a verdict, and is kept for comparison.
@@ -3901,7 +3902,7 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by. That is now 4 if it has travel or a dated device, and otherwise 3.
+            The version of the rules that it was judged by. That is now 5 if it has travel or a device, and otherwise 3.
             It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer

@@ -70,6 +70,10 @@ const CurrentRule = 3
 // verdict that has Travel or a dated device. On any other the two agree.
 const DatedRule = 4
 
+// DiscsRule is DatedRule, but tests the device against each disc, and gives DecisionNeither to a CONFIRMED whose device or
+// travel speaks against it. From cluster version 4 on, it is the Rule of each verdict that has Travel or a Device.
+const DiscsRule = 5
+
 // Finding is what a verdict says. It stands both in the answer and, signed, in its token.
 type Finding struct {
 	Challenge string `json:"challenge"`
@@ -113,8 +117,8 @@ type Finding struct {
 	Travel *Travel `json:"travel,omitzero"`
 	// Recheck is the region's rule.
 	Recheck Recheck `json:"recheck,omitzero"`
-	// LifeSeconds is how long after its challenge's issue the verdict is fresh. It comes with any of the four above, and with
-	// a device's date or flags. It overrules "exp", which may be NeverFresh.
+	// LifeSeconds is how long after its challenge's issue the verdict is fresh. It comes with any of the four above, with
+	// a device's date or flags, and with DiscsRule. It overrules "exp", which may be NeverFresh.
 	LifeSeconds *int64 `json:"life_seconds,omitzero"`
 }
 

@@ -22,6 +22,7 @@ var wellington = geo.Point{Lat: 40.9125, Lon: -104.9}
 func withDevice(at geo.Point) func(*challenge.Terms) {
 	return func(terms *challenge.Terms) {
 		terms.NearKm, terms.Device, terms.Reference = new(500.0), &api.DevicePosition{Position: api.Point(at), AccuracyKm: 0.05}, api.ReferencePass
+		terms.Dated, terms.ByDiscs = true, true
 	}
 }
 
@@ -91,6 +92,7 @@ func TestVerifyFindsADecisionThatTheServiceSignedFalsely(t *testing.T) {
 	for _, falsify := range []func(*record.Judgement){
 		func(j *record.Judgement) { j.Decision, j.Doubt = api.DecisionNear, "" },
 		func(j *record.Judgement) { j.DeviceKmInside = 3 },
+		func(j *record.Judgement) { j.DeviceExcluded = true },
 	} {
 		s := newService(t)
 		rec := s.decided(recordtest.Cheyenne, withDevice(recordtest.Cheyenne))

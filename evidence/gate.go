@@ -19,7 +19,7 @@ const (
 	refetchPause = time.Second
 )
 
-// The errors of a Gate, to be tested with errors.Is. See also NotConfirmedError, NotNearError and NotClearError.
+// The errors of a Gate, to be tested with errors.Is. See also NotConfirmedError, DoubtedError, NotNearError and NotClearError.
 var (
 	ErrBadWant  = errors.New("what is wanted of the verdict is not valid")
 	ErrForged   = errors.New("the verdict is not one that the service signed")
@@ -35,6 +35,16 @@ func (e *NotConfirmedError) Error() string {
 	return fmt.Sprintf("the verdict is %s (%s)", e.Claims.Outcome, e.Claims.Reason)
 }
 
+// DoubtedError is a CONFIRMED that would pass, but that the ask's device or previous verdict speaks against.
+type DoubtedError struct {
+	Claims *api.Claims
+	Doubt  Doubt
+}
+
+func (e *DoubtedError) Error() string {
+	return fmt.Sprintf("the verdict is CONFIRMED, but has the doubt %s", e.Doubt)
+}
+
 // NotNearError is a true, fresh verdict for what was wanted, which proves no holder of the key within Km, or has a Doubt.
 type NotNearError struct {
 	Claims *api.Claims
@@ -45,7 +55,7 @@ type NotNearError struct {
 
 func (e *NotNearError) Error() string {
 	if e.Doubt != "" {
-		return fmt.Sprintf("the verdict is not CONFIRMED, and has the doubt %s", e.Doubt)
+		return fmt.Sprintf("the verdict has the doubt %s", e.Doubt)
 	}
 	return fmt.Sprintf("the verdict (%s) does not prove the key within %v km of the region", e.Claims.Reason, e.Km)
 }
@@ -67,18 +77,23 @@ type Gate struct {
 	published keyCache
 }
 
-// Pass returns the claims of a verdict's token if it is a fresh CONFIRMED for what is wanted, clear of any zones,
-// and otherwise an error. A token passes as often as it is shown: to spend it once, give each
-// challenge a Context that is used once, such as the wager's id.
+// Pass returns the claims of a verdict's token if it is a fresh CONFIRMED for what is wanted, clear of any zones and with no
+// doubt against it, and otherwise an error. See Want.ConfirmedDespite. A token passes as often as it is shown: to spend it
+// once, give each challenge a Context that is used once, such as the wager's id.
 func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, error) {
 	claims, err := g.readAtAddress(ctx, token, &want)
-	if err == nil && claims.Outcome != api.Confirmed {
+	if err != nil {
+		return nil, err
+	}
+	switch doubt := decision.ConfirmedDoubt(&claims.Finding, claims.Device, want.ConfirmedDespite...); {
+	case claims.Outcome != api.Confirmed:
 		return nil, &NotConfirmedError{claims}
-	}
-	if err == nil && !decision.ClearOfZones(&claims.Finding, want.ZonesByDevice) {
+	case !decision.ClearOfZones(&claims.Finding, want.ZonesByDevice):
 		return nil, &NotClearError{claims}
+	case doubt != "":
+		return nil, &DoubtedError{claims, doubt}
 	}
-	return claims, err
+	return claims, nil
 }
 
 // Near returns the claims of a fresh verdict for what is wanted if it proves, with the protections
@@ -86,7 +101,7 @@ func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, 
 // neighbouring place is near too, even one that the verdict shows to be outside. Use it only to
 // back or contradict another check of location.
 //
-// Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device. See Want.NearDespite.
+// It refuses impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that Pass does. See Want.NearDespite.
 func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*api.Claims, error) {
 	if err := checkDistance(km); err != nil {
 		return nil, err
@@ -95,12 +110,12 @@ func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*
 	if err != nil {
 		return nil, err
 	}
-	switch doubt := decision.StatedDoubt(&claims.Finding, want.NearDespite...); {
+	switch doubt := want.doubtAgainstNear(claims); {
 	case decision.BoundKm(want.finding(claims)) > km:
 		return nil, &NotNearError{Claims: claims, Km: km}
 	case !decision.ClearOfZones(&claims.Finding, want.ZonesByDevice):
 		return nil, &NotClearError{claims}
-	case doubt != "" && claims.Outcome != api.Confirmed:
+	case doubt != "":
 		return nil, &NotNearError{Claims: claims, Km: km, Doubt: doubt}
 	}
 	return claims, nil

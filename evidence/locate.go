@@ -47,14 +47,15 @@ const (
 // Location is Locate's answer.
 type Location struct {
 	Result Result
-	// Doubt is the cause of Neither, and empty with Near. With Confirmed it can only be about the device or travel.
+	// Doubt is the cause of Neither, and empty with Near. With Confirmed it is DoubtNoDevice, DoubtDeviceVague or one of Want.ConfirmedDespite.
 	Doubt  Doubt
 	Claims *api.Claims
 }
 
 // Locate weighs a verdict and the subject's device. If device is nil it takes the one that the verdict's ask had, if any.
 // It gives an answer for every true, fresh verdict for what is wanted, even one of another address. Near needs a bound of
-// at most nearKm. Given the ask's own limit, address and ZonesByDevice, the answer is the decision that the service signed.
+// at most nearKm. Given the ask's own limit, address and ZonesByDevice, and no ConfirmedDespite, the answer is the
+// decision that the service signs under api.DiscsRule. Only the ask's device has been tested against each disc.
 func (g *Gate) Locate(ctx context.Context, token string, want Want, nearKm float64, device *Device) (*Location, error) {
 	if err := checkDistance(nearKm); err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func (g *Gate) Locate(ctx context.Context, token string, want Want, nearKm float
 		stated = claims.Device
 	}
 	found := &Location{Claims: claims}
-	limits := decision.Limits{Addresses: wanted, NearKm: nearKm, ZonesByDevice: want.ZonesByDevice}
+	limits := decision.Limits{Addresses: wanted, NearKm: nearKm, ZonesByDevice: want.ZonesByDevice, ConfirmedDespite: want.ConfirmedDespite}
 	found.Result, found.Doubt = decision.Of(want.finding(claims), limits, stated)
 	return found, nil
 }

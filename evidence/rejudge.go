@@ -174,7 +174,7 @@ func compare(saved, again *record.Record) error {
 	if was.Zones != is.Zones {
 		return errors.New("its evidence and its device do not show what it states of the zones")
 	}
-	if was.Decision != is.Decision || was.Doubt != is.Doubt || was.DeviceKmInside != is.DeviceKmInside {
+	if was.Decision != is.Decision || was.Doubt != is.Doubt || was.DeviceKmInside != is.DeviceKmInside || was.DeviceExcluded != is.DeviceExcluded {
 		return errors.New("its evidence and its device do not give the decision that it states")
 	}
 	if !bytes.Equal(saved.Encode(), again.Encode()) {

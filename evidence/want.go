@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/decision"
 )
 
 // Want is what a verdict must be about. The first four fields must equal the verdict's, so an
@@ -32,6 +33,9 @@ type Want struct {
 	ZonesByDevice bool
 	// NearDespite lists the doubts that Gate.Near lets through, of DoubtImpossibleTravel, DoubtDeviceFlagged and DoubtDeviceStale.
 	NearDespite []Doubt
+	// ConfirmedDespite lists the doubts that do not stop a CONFIRMED, of those three, DoubtDeviceOutside and DoubtDeviceContradicted.
+	// Each may be the only sign that the key is on a rented machine. See journal/doubted-confirmations.md.
+	ConfirmedDespite []Doubt
 	// Data is the commitment whose blocks must have been located too.
 	Data *string
 	// Policy is the least that the challenge must have asked for. Its Waive lists the waivers to accept.
@@ -57,6 +61,11 @@ func (w *Want) check() ([]netip.Prefix, error) {
 	for _, doubt := range w.NearDespite {
 		if doubt != DoubtImpossibleTravel && doubt != DoubtDeviceFlagged && doubt != DoubtDeviceStale {
 			return nil, fmt.Errorf("NearDespite has %q, which is no doubt that Near looks for", doubt)
+		}
+	}
+	for _, doubt := range w.ConfirmedDespite {
+		if !slices.Contains(decision.AgainstConfirmed, doubt) {
+			return nil, fmt.Errorf("ConfirmedDespite has %q, which is not one of %v", doubt, decision.AgainstConfirmed)
 		}
 	}
 	return prefixes, w.Policy.Check()
@@ -93,6 +102,14 @@ func (w *Want) match(claims *api.Claims) error {
 		return errors.New("its policy is weaker than the one wanted")
 	}
 	return nil
+}
+
+// doubtAgainstNear returns the doubt for which Gate.Near refuses a verdict, if there is one.
+func (w *Want) doubtAgainstNear(claims *api.Claims) Doubt {
+	if claims.Outcome == api.Confirmed {
+		return decision.ConfirmedDoubt(&claims.Finding, claims.Device, slices.Concat(w.NearDespite, w.ConfirmedDespite)...)
+	}
+	return decision.StatedDoubt(&claims.Finding, w.NearDespite...)
 }
 
 // finding returns what the claims prove, which is no bound if fewer reports count than are wanted. The ask may have named

@@ -121,6 +121,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Browsers that return](returning.md)
 - [Which route the Go prover takes](routes.md)
 - [A signed decision, and a trial that refuses nobody](signed-decision.md)
+- [A doubt outweighs CONFIRMED, and a device is tested against each disc](doubted-confirmations.md)
 - [Stamps that belong to an earlier packet](stamps.md)
 - [One stream from a client to a coordinator](stream.md)
 - [The log is written over zeros](zeros.md)
@@ -173,6 +174,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Packs in slices](sliced-packs.md)
 - [Exclusion zones](exclusion-zones.md)
 - [Re-checks and impossible travel](rechecks-and-travel.md)
+- [A session's store compares and swaps](session-store.md)
 - [A regulator's feed](feed.md)
 - [P-256 and slow keys](slow-keys.md)
 - [One prover for apps, C and Java](one-prover.md)

@@ -3,6 +3,8 @@
 Most bettors are on broadband, so the best that they get is `near`. That decision existed only inside the Go and TypeScript gates. A backend in another language had
 to write it again, and the audit log showed an accepted bet as INCONCLUSIVE, with no device and no limit.
 
+[A later entry](doubted-confirmations.md) changes what a CONFIRMED with a doubt gets, and how the trial counts.
+
 ## The decision
 
 The ask now carries the device and the limit, and `decision.Of` decides for the coordinator, the offline check and the Go gate. The TypeScript gate has its own copy,

@@ -24,6 +24,8 @@ MAX_NEAR_KM = 20_000
 EARTH_RADIUS_KM = 6371.0088
 WAIVERS = ("anchor", "survive_liar")
 STATED_DOUBTS = ("impossible_travel", "device_flagged", "device_stale")
+# The doubts that stop a CONFIRMED. That a device is missing or vague says nothing against one.
+AGAINST_CONFIRMED = (*STATED_DOUBTS, "device_outside", "device_contradicted")
 # The published keys are used for KEYS_LIFE seconds at most. They are fetched again in the background after RENEW_AFTER,
 # so the rest of their life covers an outage.
 KEYS_LIFE, RENEW_AFTER = 300, 60
@@ -65,6 +67,8 @@ class Want:
     zones_by_device: bool = False
     # Those of STATED_DOUBTS that Gate.near lets through.
     near_despite: Sequence[str] = ()
+    # Those of AGAINST_CONFIRMED that do not stop a CONFIRMED. Each may be the only sign that the key is on a rented machine.
+    confirmed_despite: Sequence[str] = ()
     data: str | None = None
     policy: Policy = Policy()
     max_age_ms: float = math.inf
@@ -80,7 +84,7 @@ class Device:
 
 
 class Refused(Exception):
-    """code is bad_want, forged, mismatch, stale, lab, not_confirmed, not_near or not_clear."""
+    """code is bad_want, forged, mismatch, stale, lab, not_confirmed, doubted, not_near or not_clear."""
 
     def __init__(self, code: str, why: str) -> None:
         super().__init__(why)
@@ -176,25 +180,30 @@ class Gate:
         self.lab = lab
 
     def confirmed(self, token: str, want: Want) -> Claims:
-        """Returns the claims of a fresh CONFIRMED for what is wanted. Other languages call it pass."""
+        """Returns the claims of a fresh CONFIRMED for what is wanted, with no doubt against it. Other languages call it pass."""
         claims = self._read(token, want)
         require(at_address(claims, want), "mismatch", "its verifiers saw another address")
         require(claims["outcome"] == "CONFIRMED", "not_confirmed", f"it is {claims['outcome']}")
         require(clear_of_zones(claims, want), "not_clear", "it is not proven clear of the zones")
+        doubt = confirmed_doubt(claims, asked_device(claims), want.confirmed_despite)
+        require(not doubt, "doubted", f"it has the doubt {doubt}")
         return claims
 
     def near(self, token: str, want: Want, km: float) -> Claims:
         """Returns the claims of a fresh verdict that proves the key within km of the region, even if outside it.
 
-        Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device.
+        It refuses impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that confirmed does.
         """
         check_distance(km)
         claims = self._read(token, want)
         require(at_address(claims, want), "mismatch", "its verifiers saw another address")
         require(bound_km(claims, want) <= km, "not_near", f"it does not prove the key within {km} km")
         require(clear_of_zones(claims, want), "not_clear", "it is not proven clear of the zones")
-        doubt = stated_doubt(claims, want.near_despite)
-        require(not doubt or claims["outcome"] == "CONFIRMED", "not_near", f"it has the doubt {doubt}")
+        if claims["outcome"] == "CONFIRMED":
+            doubt = confirmed_doubt(claims, asked_device(claims), [*want.near_despite, *want.confirmed_despite])
+        else:
+            doubt = stated_doubt(claims, want.near_despite)
+        require(not doubt, "not_near", f"it has the doubt {doubt}")
         return claims
 
     def locate(self, token: str, want: Want, near_km: float, device: Device | None = None) -> tuple[str, str | None]:
@@ -215,7 +224,10 @@ class Gate:
             return "neither", "too_far"
         if claims.get("zones", {}).get("status") == "inside":
             return "neither", "in_zone"
-        doubt = doubt_of(claims, device)
+        device = device or asked_device(claims)
+        if is_confirmed and (against := confirmed_doubt(claims, device, want.confirmed_despite)):
+            return "neither", against
+        doubt = stated_doubt(claims) or device_doubt(claims, device)
         if not clear_of_zones(claims, want):
             return "neither", doubt or "zones_unproven"
         if is_confirmed:
@@ -260,6 +272,7 @@ def check_want(want: Want) -> None:
     require(want.max_age_ms > 0, "bad_want", "max_age_ms must be above zero")
     require(policy.min_verifiers in (0, 4, 5, 6, 7, 8), "bad_want", "min_verifiers must be from 4 to 8")
     require(set(want.near_despite) <= set(STATED_DOUBTS), "bad_want", f"near_despite takes only {STATED_DOUBTS}")
+    require(set(want.confirmed_despite) <= set(AGAINST_CONFIRMED), "bad_want", f"confirmed_despite takes only {AGAINST_CONFIRMED}")
     for name in policy.waive:
         require(name in WAIVERS and not getattr(policy, name) and not policy.two_anchors, "bad_want", f"cannot waive {name}")
 
@@ -330,19 +343,33 @@ def stated_doubt(claims: Claims, despite: Sequence[str] = ()) -> str | None:
     return next((doubt for doubt in STATED_DOUBTS if holds[doubt] and doubt not in despite), None)
 
 
-def doubt_of(claims: Claims, device: Device | None) -> str | None:
-    asked, within = claims.get("device", {}), claims.get("within")
-    if doubt := stated_doubt(claims):
+def confirmed_doubt(claims: Claims, device: Device | None, despite: Sequence[str]) -> str | None:
+    """The first doubt that stops a CONFIRMED. It goes by the facts, so that no doubt hides another."""
+    doubt = stated_doubt(claims, despite)
+    if doubt or not device:
         return doubt
-    if not device and not asked:
+    doubt = "device_outside" if device.km_inside <= 0 else contradiction(claims, device)
+    return None if doubt in despite else doubt
+
+
+def asked_device(claims: Claims) -> Device | None:
+    asked = claims.get("device")
+    return Device(position=asked["position"], accuracy_km=asked["accuracy_km"], km_inside=asked["km_inside"]) if asked else None
+
+
+def device_doubt(claims: Claims, device: Device | None) -> str | None:
+    if not device:
         return "no_device"
-    device = device or Device(position=asked["position"], accuracy_km=asked["accuracy_km"], km_inside=asked["km_inside"])
     if device.km_inside <= 0:
         return "device_outside"
-    if device.km_inside < device.accuracy_km:
-        return "device_vague"
-    agrees = within and distance_km(device.position, within["centre"]) <= within["radius_km"] + device.accuracy_km
-    return None if agrees and claims["outcome"] != "REJECTED" else "device_contradicted"
+    return "device_vague" if device.km_inside < device.accuracy_km else contradiction(claims, device)
+
+
+def contradiction(claims: Claims, device: Device) -> str | None:
+    """It holds for any device once the discs have excluded the ask's: a gate has no discs to test another against."""
+    within, excluded = claims.get("within"), claims.get("device", {}).get("excluded")
+    overlaps = within and distance_km(device.position, within["centre"]) <= within["radius_km"] + device.accuracy_km
+    return None if overlaps and not excluded and claims["outcome"] != "REJECTED" else "device_contradicted"
 
 
 def distance_km(a: dict[str, float], b: dict[str, float]) -> float:

@@ -148,8 +148,9 @@ func (a *app) prove(cmd *cobra.Command, challenge *api.Challenge, key ed25519.Pr
 	return api.Submission{Token: challenge.Token, Reports: reports, WithEvidence: true}, err
 }
 
-// answer prints a verdict, and returns errNo unless it is CONFIRMED and clear of any zones.
+// answer prints a verdict, and returns errNo unless it is CONFIRMED, clear of any zones, and has no doubt against it.
 func (a *app) answer(cmd *cobra.Command, service *client.Client, verdict *api.Verdict) error {
 	outOfZones := decision.ClearOfZones(&verdict.Finding, verdict.Zones != nil && verdict.Zones.ByDevice)
-	return cmp.Or(a.printVerdict(cmd, service, verdict), noUnless(verdict.Outcome == api.Confirmed && outOfZones))
+	doubted := decision.ConfirmedDoubt(&verdict.Finding, verdict.Device) != ""
+	return cmp.Or(a.printVerdict(cmd, service, verdict), noUnless(verdict.Outcome == api.Confirmed && outOfZones && !doubted))
 }

@@ -90,6 +90,9 @@ func writeDecision(w io.Writer, v *api.Verdict) {
 		}
 		fmt.Fprintf(w, "device\twithin %g km of %g,%g, which is %g km %s. That position is the tenant's word, and was not measured.\n",
 			d.AccuracyKm, d.Position.Lat, d.Position.Lon, math.Abs(d.KmInside), side)
+		if d.Excluded {
+			fmt.Fprint(w, "device's position\texcluded by two verifiers' discs\n")
+		}
 		if !d.MeasuredAt.IsZero() {
 			fmt.Fprintf(w, "device's age\t%d s\n", d.AgeSeconds)
 		}

@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/decision"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/signed"
@@ -69,6 +70,9 @@ func (r *rig) proveIssued(issued *api.Challenge, link time.Duration) (_ *api.Cla
 
 	gate := evidence.Gate{Keys: func(context.Context) (api.JWKS, error) { return r.Keys.JWKS(), nil }}
 	want := evidence.Want{Tenant: northline, Subject: "ann", Region: claims.Region, AnySubjectKey: true, ZonesByDevice: terms.ZonesByDevice}
+	if verdict.Rule < api.DiscsRule {
+		want.ConfirmedDespite = decision.AgainstConfirmed
+	}
 	found, err := gate.Locate(r.t.Context(), verdict.Token, want, *terms.NearKm, nil)
 	require.NoError(r.t, err)
 	require.Equal(r.t, []any{claims.Decision, claims.Doubt}, []any{found.Result, found.Doubt})
@@ -274,7 +278,7 @@ func TestImpossibleTravelIsADoubtUntilTimeHasPassed(t *testing.T) {
 		time.Sleep(19 * time.Minute)
 		assert.Equal(t, api.DecisionNear, next(r.askFrom(durango), home).Decision)
 		back := next(r.askFrom(recordtest.Denver), fibre)
-		assert.Equal(t, []any{api.Confirmed, api.DecisionConfirmed, api.DoubtImpossibleTravel}, []any{back.Outcome, back.Decision, back.Doubt})
+		assert.Equal(t, []any{api.Confirmed, api.DecisionNeither, api.DoubtImpossibleTravel}, []any{back.Outcome, back.Decision, back.Doubt})
 		time.Sleep(17 * time.Hour)
 		assert.Nil(t, next(r.askFrom(durango), home).Travel, "an old place is not kept")
 	})
@@ -350,8 +354,9 @@ func TestADevicesDateAndFlagsOnlyAddDoubts(t *testing.T) {
 			assert.Equal(t, []any{c.doubt, api.TriggerTimer, *ask.Device}, []any{claims.Doubt, claims.Trigger, claims.Device.DevicePosition})
 			assert.Equal(t, c.doubt == "", claims.Decision == api.DecisionNear)
 			assert.Equal(t, c.doubt != "", claims.Expires == api.NeverFresh)
+			ask.Device.MeasuredAt = time.Now().Add(-c.age).UTC()
 			claims, _ = r.prove(ask, fibre)
-			assert.Equal(t, api.DecisionConfirmed, claims.Decision)
+			assert.Equal(t, []any{api.Confirmed, c.doubt, c.doubt == ""}, []any{claims.Outcome, claims.Doubt, claims.Decision == api.DecisionConfirmed})
 		}
 	})
 }

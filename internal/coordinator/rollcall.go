@@ -166,7 +166,7 @@ func differOnlyInFigures(a, b *api.Finding) bool {
 	return a.Outcome == b.Outcome && a.Anchored == b.Anchored && a.Decision == b.Decision && a.Doubt == b.Doubt &&
 		(a.Zones == nil || a.Zones.Status == b.Zones.Status) &&
 		slices.Equal(a.Addresses, b.Addresses) &&
-		decision.DoubtOf(a, a.Device) == decision.DoubtOf(b, b.Device)
+		decision.SameDoubts(a, b)
 }
 
 // applyRoll voids the reports that the roll call has shown anything against, and reports whether there were any.

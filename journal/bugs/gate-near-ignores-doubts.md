@@ -11,3 +11,5 @@
 **Cost.** A caller that wants the distance alone must list all three.
 
 **Test.** `api/gate-cases.json`, in which five cases now give `not_near`, and five are new.
+
+**Later.** A gate [refuses a CONFIRMED with such a doubt](../doubted-confirmations.md) too.

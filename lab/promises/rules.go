@@ -38,6 +38,8 @@ type claims struct {
 	Chain        string   `json:"chain"`
 	Proof        string   `json:"proof,omitempty"`
 	Data         string   `json:"data,omitempty"`
+
+	Device signedDevice `json:"device,omitzero"`
 }
 
 type circle struct {

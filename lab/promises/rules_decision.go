@@ -9,6 +9,39 @@ const verifiersDown = "verdicts with a signed distance while every verifier insi
 
 func decided(decision string) string { return "decisions " + decision }
 
+// discsRule is the first by which a device is tested against each disc, and a doubt outweighs CONFIRMED.
+const discsRule = 5
+
+// signedDevice is what a verdict adds to its ask's device.
+type signedDevice struct {
+	Excluded bool `json:"excluded"`
+}
+
+// judgeExclusion requires that a device is signed as excluded if two discs miss it, and only then.
+func (f *findings) judgeExclusion(c *check, s *saved, discs []disc) {
+	const roundingKm = 0.2
+	surely, perhaps := 0, 0
+	if d := c.Ask.Device; d != nil && s.Rule >= discsRule && s.Within != nil {
+		for _, one := range discs {
+			gap := d.Position.km(one.centre) - one.radiusKm - d.AccuracyKm
+			if gap > roundingKm {
+				surely++
+			}
+			if gap > -roundingKm {
+				perhaps++
+			}
+		}
+	}
+	if s.Device.Excluded && perhaps < 2 || !s.Device.Excluded && surely >= 2 {
+		f.breaks("1 a position that two discs miss is excluded", "%s has %v, with %v", s.Challenge, s.Device.Excluded, discs)
+	}
+}
+
+// stopsConfirmed reports whether a doubt outweighs CONFIRMED. These asks have no flags, dates or previous verdicts.
+func stopsConfirmed(doubt string) bool {
+	return doubt == "device_outside" || doubt == "device_contradicted"
+}
+
 // judgeDecision holds a signed decision to the tables of docs/northline.md.
 func (f *findings) judgeDecision(c *check, v *claims) {
 	const rule = "1 a decision follows from the verdict and the device"
@@ -23,11 +56,12 @@ func (f *findings) judgeDecision(c *check, v *claims) {
 	var holds bool
 	switch v.Decision {
 	case "confirmed":
-		holds = v.Outcome == confirmed && (v.Doubt == "" || slices.Contains(perhaps, v.Doubt))
+		holds = v.Outcome == confirmed && (v.Doubt == "" || slices.Contains(perhaps, v.Doubt)) &&
+			(v.Rule < discsRule || !stopsConfirmed(v.Doubt) && !slices.ContainsFunc(surely, stopsConfirmed))
 	case "near":
 		holds = v.Outcome != confirmed && v.Doubt == "" && len(surely) == 0
 	case "neither":
-		holds = v.Outcome != confirmed && slices.Contains(perhaps, v.Doubt)
+		holds = slices.Contains(perhaps, v.Doubt) && (v.Outcome != confirmed || v.Rule >= discsRule && stopsConfirmed(v.Doubt))
 	}
 	if !holds || v.NearKm != c.Ask.NearKm {
 		f.breaks(rule, "%s is %s and %q with doubt %q, where the causes are %v", v.Challenge, v.Outcome, v.Decision, v.Doubt, perhaps)
@@ -67,7 +101,7 @@ func doubtsOf(a ask, v *claims) (surely, perhaps []string) {
 		add("device_outside", -depth)
 		add("device_vague", d.AccuracyKm-depth)
 	}
-	if v.Outcome == rejected {
+	if v.Outcome == rejected || v.Device.Excluded {
 		add("device_contradicted", certain)
 	} else if v.Within != nil {
 		add("device_contradicted", d.Position.km(v.Within.Centre)-v.Within.RadiusKm-d.AccuracyKm)

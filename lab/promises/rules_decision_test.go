@@ -13,6 +13,16 @@ func (f *fake) decide(d *device, outsideKm float64, decision, doubt string) {
 	})
 }
 
+// confirmWith saves a CONFIRMED in Denver by the rule of discs, for an ask with a device at that place.
+func (f *fake) confirmWith(at point, excluded bool, decision, doubt string) {
+	c := f.measure(denver, ring...)
+	c.Ask.NearKm, c.Ask.Device = 50, &device{at, 1}
+	f.save(c, confirmed, func(v *claims) {
+		v.NearKm, v.Decision, v.Doubt, v.MaxKmOutside, v.Within = 50, decision, doubt, new(0.0), &circle{denver, 30}
+		v.Rule, v.Device.Excluded = discsRule, excluded
+	})
+}
+
 // withNoAnchor saves a verdict for a challenge that was issued while every verifier inside was dead.
 func (f *fake) withNoAnchor(reason string) {
 	for _, name := range []string{"v1", "v2", "v3", "v4"} {
@@ -30,6 +40,8 @@ func TestGoodDecisionsPass(t *testing.T) {
 	f.decide(&device{denver, denver.kmToBorder() - 0.1}, 0, "neither", "device_vague")
 	f.decide(&device{centre, 1}, 0, "neither", "device_contradicted")
 	f.decide(nil, 0, "neither", "no_device")
+	f.confirmWith(denver, false, "confirmed", "")
+	f.confirmWith(cheyenne, true, "neither", "device_outside")
 	if found := judgeTrace(&f.trace); len(found.broken) > 0 {
 		t.Error(found.broken)
 	}
@@ -49,6 +61,9 @@ var decisionPlants = []violation{
 	{decisionRule, func(f *fake) {
 		f.save(f.measure(denver, ring...), confirmed, func(v *claims) { v.Decision = "confirmed" })
 	}},
+	{decisionRule, func(f *fake) { f.confirmWith(cheyenne, true, "confirmed", "device_outside") }},
+	{"1 a position that two discs miss is excluded", func(f *fake) { f.confirmWith(cheyenne, false, "neither", "device_outside") }},
+	{"1 a position that two discs miss is excluded", func(f *fake) { f.confirmWith(denver, true, "neither", "device_contradicted") }},
 	{boundRule, func(f *fake) {
 		c := f.measure(denver, ring...)
 		c.Ask.Policy.MinVerifiers = 8

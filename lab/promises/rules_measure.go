@@ -40,6 +40,7 @@ func (f *findings) judgeMeasurements() {
 			counted, discs := f.judgeEvidence(c, s)
 			if c.Ask.Region == region {
 				f.judgeProof(c, s, counted, discs)
+				f.judgeExclusion(c, s, discs)
 			}
 		}
 	}

@@ -107,8 +107,8 @@ export class Book {
       prepared,
     };
     const { token, ...assignment } = await this.client.challenge(ask).catch((error: unknown) => {
-      // The previous verdict's signing key has been revoked, or the cluster is still at version 1.
-      if (!(error instanceof ProblemError && ["bad_previous", "conflict"].includes(error.code))) throw error;
+      // The previous verdict's signing key has been revoked.
+      if (!(error instanceof ProblemError && error.code === "bad_previous")) throw error;
       ask.previous = undefined;
       return this.client.challenge(ask);
     });

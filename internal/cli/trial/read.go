@@ -40,7 +40,7 @@ func (r *Report) Read(ctx context.Context, service *client.Client, region string
 				continue
 			}
 			p.verdicts++
-			if check, inTrial := CheckOf(rec, r.NearKm); inTrial {
+			if check, inTrial := CheckOf(rec, stored.SavedMs, r.NearKm); inTrial {
 				p.checks = append(p.checks, check)
 			}
 		}

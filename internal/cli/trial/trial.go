@@ -33,16 +33,28 @@ type Check struct {
 	LeastKm float64
 }
 
-// CheckOf returns a record's check, or false if its ask had neither near_km nor a reference. If nearKm is set, the check
-// is decided again by that limit. Otherwise it has the decision that was signed.
-func CheckOf(rec *record.Record, nearKm *float64) (Check, bool) {
+// DoubtStale is the doubt of a check that would have been taken, but whose life was over when it was saved, as it can be at
+// the border. It is a gate's code for that, and no verdict has it.
+const DoubtStale api.Doubt = "stale"
+
+// CheckOf returns what a gate would have made of a record that was saved at that time, or false if its ask had neither
+// near_km nor a reference. The gate has the ask's limit, or nearKm if that is set.
+func CheckOf(rec *record.Record, savedMs int64, nearKm *float64) (Check, bool) {
 	terms := &rec.Challenge
 	if terms.NearKm == nil && terms.Reference == "" {
 		return Check{}, false
 	}
 	f := rec.Finding()
+	stale := f.LifeSeconds != nil && max(savedMs, terms.IssuedMs)/1000 >= terms.IssuedMs/1000+*f.LifeSeconds
+	decide := func(km float64) (api.Decision, api.Doubt) {
+		decided, doubt := decision.Of(&f, rec.Limits(km), f.Device)
+		if stale && decided != api.DecisionNeither {
+			return api.DecisionNeither, DoubtStale
+		}
+		return decided, doubt
+	}
 	c := Check{Challenge: f.Challenge, Region: strings.Clone(f.Region), Reference: f.Reference, LeastKm: math.Inf(1)}
-	c.Decision, c.Doubt = decision.Of(&f, rec.Limits(api.MaxNearKm), f.Device)
+	c.Decision, c.Doubt = decide(api.MaxNearKm)
 	switch c.Decision {
 	case api.DecisionConfirmed:
 		c.LeastKm = 0
@@ -50,10 +62,8 @@ func CheckOf(rec *record.Record, nearKm *float64) (Check, bool) {
 		c.LeastKm = decision.BoundKm(&f)
 	case api.DecisionNeither:
 	}
-	if nearKm != nil {
-		c.Decision, c.Doubt = decision.Of(&f, rec.Limits(*nearKm), f.Device)
-	} else if f.NearKm != nil {
-		c.Decision, c.Doubt = f.Decision, f.Doubt
+	if limit := cmp.Or(nearKm, f.NearKm); limit != nil {
+		c.Decision, c.Doubt = decide(*limit)
 	}
 	return c, true
 }

@@ -30,17 +30,20 @@ func TestALimitsRowIsWhatAskingWithItWouldHaveGiven(t *testing.T) {
 		device := &api.DevicePosition{Position: api.Point(geo.Destination(key, geo.Bearing(key, recordtest.Denver), 200*random.Float64())), AccuracyKm: 30}
 		reference := []api.Reference{api.ReferencePass, api.ReferenceFail, ""}[random.IntN(3)]
 		asked := func(km float64) *record.Record {
-			c := colorado.Check(key, func(terms *challenge.Terms) { terms.NearKm, terms.Device, terms.Reference = &km, device, reference })
+			c := colorado.Check(key, func(terms *challenge.Terms) {
+				terms.NearKm, terms.Device, terms.Reference = &km, device, reference
+				terms.Dated, terms.ByDiscs = true, true
+			})
 			record.Decide(c)
 			return c.Record
 		}
 		saved := asked(50)
-		check, _ := trial.CheckOf(saved, nil)
+		check, _ := trial.CheckOf(saved, 0, nil)
 		require.Equal(t, saved.Judgement.Decision, check.Decision)
 		tally.Add(&check)
 		for km, counted := range want {
 			signed := asked(km).Judgement
-			again, _ := trial.CheckOf(saved, &km)
+			again, _ := trial.CheckOf(saved, 0, &km)
 			require.Equal(t, []any{signed.Decision, signed.Doubt}, []any{again.Decision, again.Doubt})
 			if taken := signed.Decision != api.DecisionNeither; taken && reference == api.ReferenceFail {
 				counted.taken++
@@ -60,6 +63,35 @@ func TestALimitsRowIsWhatAskingWithItWouldHaveGiven(t *testing.T) {
 	}
 	assert.Empty(t, want)
 	assert.InDelta(t, 1, region.Confirmed+region.Near+region.Neither, 1e-9)
+}
+
+func TestWhatEveryGateRefusesIsNotCountedAsTaken(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	atBorder := geo.Point{Lat: 40.9973, Lon: -104.9} // 300 m inside, which is 8 s
+	const issuedMs = 1_800_000_000_900
+	for name, test := range map[string]struct {
+		at            geo.Point
+		ageMs, tookMs int64
+		flags         uint64
+		want          string
+	}{
+		"a new position":                         {atBorder, 0, 200, 0, "near "},
+		"a life of 0 s":                          {atBorder, 15_000, 50, 0, "neither stale"},
+		"a life of 1 s":                          {atBorder, 7000, 50, 0, "near "},
+		"a life that ends during the check":      {atBorder, 7000, 200, 0, "neither stale"},
+		"a flag, at the border":                  {atBorder, 15_000, 50, 1, "neither device_flagged"},
+		"a flag that rule 3 signed as confirmed": {recordtest.Denver, 0, 50, 1, "neither device_flagged"},
+	} {
+		c := colorado.Check(test.at, func(terms *challenge.Terms) {
+			terms.NearKm, terms.Device = new(500.0), &api.DevicePosition{Position: api.Point(test.at), AccuracyKm: 0.05}
+			terms.IssuedMs, terms.MeasuredMs, terms.DeviceFlags = issuedMs, issuedMs-test.ageMs, test.flags
+			terms.Recheck.SpeedKmh = 105
+		})
+		record.Decide(c)
+		check, _ := trial.CheckOf(c.Record, issuedMs+test.tookMs, nil)
+		assert.Equal(t, test.want, fmt.Sprint(check.Decision, " ", check.Doubt), name)
+		assert.Equal(t, check.Decision == api.DecisionNeither, math.IsInf(check.LeastKm, 1), "%s: no limit takes it", name)
+	}
 }
 
 func TestAReportListsAFewDisagreementsAndCountsAll(t *testing.T) {

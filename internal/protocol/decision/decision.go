@@ -64,6 +64,14 @@ type Limits struct {
 	NearKm    float64
 	// ZonesByDevice takes the device's word that it is clear of the zones.
 	ZonesByDevice bool
+	// ConfirmedDespite lists those of AgainstConfirmed that do not stop a CONFIRMED.
+	ConfirmedDespite []api.Doubt
+}
+
+// AgainstConfirmed are the doubts that stop a CONFIRMED, in the order in which they are looked for. Timing locates only the
+// key, and each of these suggests that the subject is not with it. That a device is missing or vague suggests nothing.
+var AgainstConfirmed = []api.Doubt{
+	api.DoubtImpossibleTravel, api.DoubtDeviceFlagged, api.DoubtDeviceStale, api.DoubtDeviceOutside, api.DoubtDeviceContradicted,
 }
 
 // ClearOfZones reports whether the region has no zones, or the subject is clear of them on evidence that is wanted.
@@ -72,12 +80,15 @@ func ClearOfZones(f *api.Finding, byDevice bool) bool {
 }
 
 // Of decides by what was measured, and ignores any decision that f already has. The device may be nil.
-// The doubt is the cause of api.DecisionNeither. With api.DecisionConfirmed it can only be about the device or travel.
+// The doubt is the cause of api.DecisionNeither. With api.DecisionConfirmed it is one that does not stop a CONFIRMED.
 func Of(f *api.Finding, limits Limits, device *api.StatedDevice) (api.Decision, api.Doubt) {
 	switch atAddress := AtAddress(f, limits.Addresses); {
 	case f.Reason == api.ReasonAddressMismatch, !atAddress && len(f.Addresses) > 0:
 		return api.DecisionNeither, api.DoubtOtherAddress
 	case f.Outcome == api.Confirmed && atAddress:
+		if doubt := ConfirmedDoubt(f, device, limits.ConfirmedDespite...); doubt != "" {
+			return limits.exclude(f, api.DecisionNeither, doubt)
+		}
 		return limits.exclude(f, api.DecisionConfirmed, DoubtOf(f, device))
 	case !atAddress, math.IsInf(BoundKm(f), 1):
 		return api.DecisionNeither, api.DoubtUnmeasured
@@ -118,6 +129,29 @@ func StatedDoubt(f *api.Finding, except ...api.Doubt) api.Doubt {
 	return ""
 }
 
+// ConfirmedDoubt returns the first of AgainstConfirmed that holds and is not excepted. It goes by the facts, so that no doubt
+// hides another. The device may be nil.
+func ConfirmedDoubt(f *api.Finding, d *api.StatedDevice, except ...api.Doubt) api.Doubt {
+	doubt := StatedDoubt(f, except...)
+	if doubt != "" || d == nil {
+		return doubt
+	}
+	if d.KmInside <= 0 {
+		doubt = api.DoubtDeviceOutside
+	} else if isContradicted(f, d) {
+		doubt = api.DoubtDeviceContradicted
+	}
+	if slices.Contains(except, doubt) {
+		return ""
+	}
+	return doubt
+}
+
+// SameDoubts reports whether a gate finds the same doubts in two findings of one ask, whichever it is told to take.
+func SameDoubts(a, b *api.Finding) bool {
+	return DoubtOf(a, a.Device) == DoubtOf(b, b.Device) && (a.Device == nil || isContradicted(a, a.Device) == isContradicted(b, b.Device))
+}
+
 func isStale(d *api.StatedDevice) bool {
 	return d != nil && max(d.AgeSeconds, -d.AgeSeconds) > api.MaxDeviceAgeSeconds
 }
@@ -140,8 +174,9 @@ func DoubtOf(f *api.Finding, d *api.StatedDevice) api.Doubt {
 	return ""
 }
 
+// isContradicted holds for any device once the discs have excluded the ask's: a gate has no discs to test another against.
 func isContradicted(f *api.Finding, d *api.StatedDevice) bool {
-	return f.Outcome == api.Rejected && d.KmInside > 0 || !bearsOut(f.Within, circleOf(d))
+	return f.Outcome == api.Rejected && d.KmInside > 0 || f.Device != nil && f.Device.Excluded || !bearsOut(f.Within, circleOf(d))
 }
 
 // bearsOut reports whether timing has a place for the key, and the device's circle meets it.

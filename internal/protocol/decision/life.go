@@ -36,8 +36,14 @@ func LifeSeconds(f *api.Finding, most int64) int64 {
 	return int64(max(life, 0))
 }
 
-// MisleadsOlderGates reports whether a gate that knows nothing of zones or of a StatedDoubt might take a verdict that
-// a newer one refuses by default.
+// MisleadsOlderGates reports whether a gate that knows nothing of zones or of doubts might take a verdict that
+// a newer one refuses by default. An earlier rule's token stays as it was first signed.
 func MisleadsOlderGates(f *api.Finding) bool {
-	return !ClearOfZones(f, false) || f.Outcome != api.Confirmed && StatedDoubt(f) != ""
+	switch {
+	case !ClearOfZones(f, false):
+		return true
+	case f.Outcome == api.Confirmed:
+		return f.Rule >= api.DiscsRule && ConfirmedDoubt(f, f.Device) != ""
+	}
+	return StatedDoubt(f) != "" || f.Device != nil && f.Device.Excluded
 }

@@ -139,6 +139,9 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 		j.Within = &api.Circle{Centre: api.Point(result.Within.Centre), RadiusKm: result.Within.RadiusKm}
 		j.MaxKmOutside = result.MaxKmOutside
 	}
+	if d := terms.Device; d != nil && terms.ByDiscs && j.Within != nil {
+		j.DeviceExcluded = in.Excludes(geo.Circle{Centre: geo.Point(d.Position), RadiusKm: d.AccuracyKm})
+	}
 	c.Record.Judgement = j
 	if terms.NearKm != nil || terms.HasZones() {
 		c.weigh(result.Zones)
@@ -190,13 +193,22 @@ func (c Case) weigh(proof judge.ZoneProof) {
 		finding.Zones = c.Record.zones()
 	}
 	if terms.NearKm != nil {
-		j.Decision, j.Doubt = decision.Of(&finding, c.Record.Limits(*terms.NearKm), finding.Device)
+		j.Decision, j.Doubt = decision.Of(&finding, c.Record.signedLimits(), finding.Device)
 	}
 }
 
 // Limits returns what the ask would take, with that limit on the distance.
 func (rec *Record) Limits(nearKm float64) decision.Limits {
 	return decision.Limits{Addresses: rec.Challenge.Expect, NearKm: nearKm, ZonesByDevice: rec.Challenge.ZonesByDevice}
+}
+
+// signedLimits are those of the decision that is signed. Before api.DiscsRule no doubt stopped a CONFIRMED.
+func (rec *Record) signedLimits() decision.Limits {
+	limits := rec.Limits(*rec.Challenge.NearKm)
+	if !rec.Challenge.ByDiscs {
+		limits.ConfirmedDespite = decision.AgainstConfirmed
+	}
+	return limits
 }
 
 func discardOf(report wire.Report, signed bool, run uint64, needsData bool) api.Discard {

@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/decision"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 )
@@ -53,6 +55,67 @@ func TestTheSavedDecisionWeighsTheDeviceAndChangesNoOutcome(t *testing.T) {
 		got.Challenge, got.Decision, got.Doubt, got.NearKm, got.Device = plain.Challenge, "", "", nil, nil
 		assert.Equal(t, plain, got, want)
 	}
+}
+
+// byRule5 makes a check's terms those that a cluster at version 4 gives an ask with a device.
+func byRule5(terms *challenge.Terms) { terms.Dated, terms.ByDiscs = true, true }
+
+// savedClaims returns the claims of a case as they are read back from the ledger.
+func savedClaims(t *testing.T, c record.Case) api.Claims {
+	t.Helper()
+	record.Decide(c)
+	body := c.Record.Encode()
+	saved, err := record.Decode(body)
+	require.NoError(t, err)
+	return saved.Claims(body, record.Place{})
+}
+
+func TestAPositionThatTwoDiscsExcludeIsNotNearSinceTheFifthRule(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	grandJunction := geo.Point{Lat: 39.06, Lon: -108.55}
+	// Every report but those named is as slow as a phone's.
+	check := func(key geo.Point, fast []int, edits ...func(*challenge.Terms)) api.Claims {
+		wide := func(terms *challenge.Terms) { terms.NearKm = new(2500.0) }
+		c := colorado.Check(key, append(edits, withDevice(grandJunction, 0.05), wide)...)
+		for i := range c.Record.Measurements {
+			report := colorado.Report(i, key)
+			report.RTT += time.Millisecond
+			if !slices.Contains(fast, i) {
+				report.RTT += 20 * time.Millisecond
+			}
+			c.Record.Measurements[i].Report = colorado.Sign(i, &c.Record.Challenge, report)
+		}
+		return savedClaims(t, c)
+	}
+	const denver, casper = 0, 3
+	old := check(recordtest.Cheyenne, []int{denver, casper})
+	assert.Equal(t, []any{api.DecisionNear, false}, []any{old.Decision, old.Device.Excluded}, "the enclosing circle holds the position")
+
+	now := check(recordtest.Cheyenne, []int{denver, casper}, byRule5)
+	assert.Equal(t, []any{api.DiscsRule, api.DecisionNeither, api.DoubtDeviceContradicted, true}, []any{now.Rule, now.Decision, now.Doubt, now.Device.Excluded})
+	assert.EqualValues(t, api.NeverFresh, now.Expires)
+	assert.Equal(t, []any{old.Outcome, old.Within}, []any{now.Outcome, now.Within})
+	assert.Nil(t, decision.OriginOf(&now, now.IssuedAt).Device, "a false position is not held against later checks")
+
+	assert.False(t, check(grandJunction, []int{denver, casper}, byRule5).Device.Excluded)
+	assert.False(t, check(recordtest.Cheyenne, []int{denver}, byRule5).Device.Excluded, "one disc may be a liar's")
+}
+
+func TestADoubtOutweighsConfirmedSinceTheFifthRule(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	for doubt, edit := range map[api.Doubt]func(*challenge.Terms){
+		api.DoubtDeviceFlagged:      func(c *challenge.Terms) { c.DeviceFlags = 1 },
+		api.DoubtDeviceStale:        func(c *challenge.Terms) { c.MeasuredMs = c.IssuedMs - 121_000 },
+		api.DoubtDeviceOutside:      withDevice(recordtest.Casper, 0.05),
+		api.DoubtDeviceContradicted: withDevice(geo.Point{Lat: 37.27, Lon: -107.88}, 0.05),
+	} {
+		old := savedClaims(t, colorado.Check(recordtest.Denver, withDevice(recordtest.Denver, 0.05), edit))
+		assert.Equal(t, []any{api.DecisionConfirmed, doubt, old.IssuedAt + 300}, []any{old.Decision, old.Doubt, old.Expires})
+		now := savedClaims(t, colorado.Check(recordtest.Denver, withDevice(recordtest.Denver, 0.05), edit, byRule5))
+		assert.Equal(t, []any{api.Confirmed, api.DecisionNeither, doubt, int64(api.NeverFresh)}, []any{now.Outcome, now.Decision, now.Doubt, now.Expires})
+	}
+	vague := savedClaims(t, colorado.Check(recordtest.Denver, withDevice(recordtest.Denver, 200), byRule5))
+	assert.Equal(t, []any{api.DecisionConfirmed, api.DoubtDeviceVague, vague.IssuedAt + 300}, []any{vague.Decision, vague.Doubt, vague.Expires})
 }
 
 func TestTheServiceWorksOutHowFarInsideADeviceIs(t *testing.T) {

@@ -37,6 +37,8 @@ var (
 const (
 	isAnchored = 4 << iota
 	hasWithin
+	isDeviceExcluded
+	endOfFlags
 )
 
 func codeOf[T ~string](list []T, word T) byte {
@@ -106,7 +108,8 @@ func isTerse(format int, outcome api.Outcome) bool {
 
 func (rec *Record) appendJudgement(b []byte) []byte {
 	j := &rec.Judgement
-	b = append(b, codeOf(outcomes, j.Outcome)|codec.Flag(j.Anchored, isAnchored)|codec.Flag(j.Within != nil, hasWithin))
+	flags := codec.Flag(j.Anchored, isAnchored) | codec.Flag(j.Within != nil, hasWithin) | codec.Flag(j.DeviceExcluded, isDeviceExcluded)
+	b = append(b, codeOf(outcomes, j.Outcome)|flags)
 	terse := isTerse(rec.Format(), j.Outcome)
 	if !terse {
 		b = append(b, codeOf(reasons, j.Reason))
@@ -133,8 +136,10 @@ func (rec *Record) appendJudgement(b []byte) []byte {
 }
 
 func (rec *Record) readJudgement(r *codec.Reader, format int) {
-	j, head := &rec.Judgement, r.Below(2*hasWithin)
+	j, head := &rec.Judgement, r.Below(endOfFlags)
 	j.Outcome, j.Anchored = wordOf(r, outcomes, head%isAnchored), head&isAnchored != 0
+	j.DeviceExcluded = head&isDeviceExcluded != 0
+	r.Require(!j.DeviceExcluded || rec.Challenge.ByDiscs && rec.Challenge.Device != nil)
 	terse := isTerse(format, j.Outcome)
 	if !terse {
 		j.Reason = readWord(r, reasons)

@@ -95,6 +95,7 @@ func (rec *Record) device() *api.StatedDevice {
 	}
 	terms := &rec.Challenge
 	d := &api.StatedDevice{DevicePosition: *terms.Device, KmInside: rec.Judgement.DeviceKmInside, StatedBy: api.StatedByTenant}
+	d.Excluded = rec.Judgement.DeviceExcluded
 	if terms.MeasuredMs != 0 {
 		d.MeasuredAt = time.UnixMilli(terms.MeasuredMs).UTC()
 		age := float64(terms.IssuedMs-terms.MeasuredMs) / 1000

@@ -56,6 +56,8 @@ export interface StatedDevice extends DevicePosition {
   km_inside: number;
   /** From `measured_at` to the challenge's issue. */
   age_seconds?: number;
+  /** The discs of two valid reports each miss the position's circle. It needs rule 5. */
+  excluded?: boolean;
   /** Always `tenant`, as a reminder that the position was not measured. */
   stated_by: string;
 }

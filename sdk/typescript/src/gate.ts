@@ -4,7 +4,7 @@ import { holdAll } from "./addresses.js";
 import type { Claims, Doubt } from "./api.js";
 import type { CallOptions } from "./deadline.js";
 import { KeyCache, keysLifeMs, refetchPauseMs } from "./keys.js";
-import { boundKm, clearOfZones, type Device, isDevice, type Location, statedDoubt, weigh } from "./locate.js";
+import { boundKm, clearOfZones, confirmedDoubt, type Device, isDevice, type Location, statedDoubt, weigh } from "./locate.js";
 import { mismatchOf, mistakeIn, type Want } from "./want.js";
 
 /** The lowest signal speed, in km per ms, that bounds real fibre. */
@@ -19,7 +19,7 @@ export class GateError extends Error {
   override name = "GateError";
 
   constructor(
-    readonly code: "bad_want" | "forged" | "mismatch" | "stale" | "lab" | "not_confirmed" | "not_near" | "not_clear",
+    readonly code: "bad_want" | "forged" | "mismatch" | "stale" | "lab" | "not_confirmed" | "doubted" | "not_near" | "not_clear",
     message: string,
     options?: ErrorOptions,
   ) {
@@ -36,6 +36,18 @@ export class NotConfirmedError extends GateError {
   }
 }
 
+/** A CONFIRMED that would pass, but that the ask's device or previous verdict speaks against. */
+export class DoubtedError extends GateError {
+  override name = "DoubtedError";
+
+  constructor(
+    readonly claims: Claims,
+    readonly doubt: Doubt,
+  ) {
+    super("doubted", `the verdict is CONFIRMED, but has the doubt ${doubt}`);
+  }
+}
+
 /** A true, fresh verdict for what was wanted, which proves no holder of the key within `km`, or has a `doubt`. */
 export class NotNearError extends GateError {
   override name = "NotNearError";
@@ -47,7 +59,7 @@ export class NotNearError extends GateError {
     readonly doubt?: Doubt,
   ) {
     const tooFar = `the verdict (${claims.reason}) does not prove the key within ${km} km of the region`;
-    super("not_near", doubt ? `the verdict is not CONFIRMED, and has the doubt ${doubt}` : tooFar);
+    super("not_near", doubt ? `the verdict has the doubt ${doubt}` : tooFar);
   }
 }
 
@@ -85,7 +97,8 @@ export class Gate {
   /**
    * Weighs a verdict and the subject's device, which is by default the one that the verdict's ask had. It gives an
    * answer for every true, fresh verdict for what is wanted, even one of another address. `near` needs a bound of at
-   * most `nearKm`. Given the ask's own limit, address and `zonesByDevice`, the answer is the decision that the service signed.
+   * most `nearKm`. Given the ask's own limit, address and `zonesByDevice`, and no `confirmedDespite`, the answer is the
+   * decision that the service signs under rule 5. Only the ask's device has been tested against each disc.
    */
   async locate(token: string, want: Want, nearKm: number, device?: Device, options?: CallOptions): Promise<Location> {
     checkDistance(nearKm);
@@ -97,8 +110,8 @@ export class Gate {
   }
 
   /**
-   * Resolves to the claims of a verdict's token if it is a fresh CONFIRMED for what is wanted. Otherwise it rejects
-   * with a GateError, or with whatever kept it from fetching the keys.
+   * Resolves to the claims of a verdict's token if it is a fresh CONFIRMED for what is wanted, with no doubt against it.
+   * See `Want.confirmedDespite`. Otherwise it rejects with a GateError, or with whatever kept it from fetching the keys.
    *
    * A token passes as often as it is shown: to spend it once, give each challenge a context that is used once, such
    * as the wager's id.
@@ -107,6 +120,8 @@ export class Gate {
     const claims = await this.#readAtAddress(token, want, options);
     if (claims.outcome !== "CONFIRMED") throw new NotConfirmedError(claims);
     if (!clearOfZones(claims, want)) throw new NotClearError(claims);
+    const doubt = confirmedDoubt(claims, want.confirmedDespite);
+    if (doubt) throw new DoubtedError(claims, doubt);
     return claims;
   }
 
@@ -115,15 +130,16 @@ export class Gate {
    * a holder of the key was within `km` of the region. That is not CONFIRMED: every neighbouring place is near too,
    * even one that the verdict shows to be outside. Use it only to back or contradict another check of location.
    *
-   * Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device. See `Want.nearDespite`.
+   * It refuses impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that `pass` does. See `Want.nearDespite`.
    */
   async near(token: string, want: Want, km: number, options?: CallOptions): Promise<Claims> {
     checkDistance(km);
     const claims = await this.#readAtAddress(token, want, options);
     if (boundKm(claims, want.policy?.min_verifiers) > km) throw new NotNearError(claims, km);
     if (!clearOfZones(claims, want)) throw new NotClearError(claims);
-    const doubt = statedDoubt(claims, want.nearDespite);
-    if (doubt && claims.outcome !== "CONFIRMED") throw new NotNearError(claims, km, doubt);
+    const { nearDespite = [], confirmedDespite = [] } = want;
+    const doubt = claims.outcome === "CONFIRMED" ? confirmedDoubt(claims, [...nearDespite, ...confirmedDespite]) : statedDoubt(claims, nearDespite);
+    if (doubt) throw new NotNearError(claims, km, doubt);
     return claims;
   }
 

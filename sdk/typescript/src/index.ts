@@ -2,7 +2,7 @@
 export type * from "./api.js";
 export { Client, type ClientConfig, ProblemError } from "./client.js";
 export type { CallOptions } from "./deadline.js";
-export { freshUntil, Gate, type GateConfig, GateError, NotClearError, NotConfirmedError, NotNearError } from "./gate.js";
+export { DoubtedError, freshUntil, Gate, type GateConfig, GateError, NotClearError, NotConfirmedError, NotNearError } from "./gate.js";
 export type { Device, Location } from "./locate.js";
 export { type PreviousStore, Session, type SessionConfig } from "./session.js";
 export type { Want } from "./want.js";

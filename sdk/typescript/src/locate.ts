@@ -1,5 +1,5 @@
 import type { Claims, Decision, Doubt, Point } from "./api.js";
-import { type StatedDoubt, statedDoubts, type Want } from "./want.js";
+import { statedDoubts, type Want } from "./want.js";
 
 /** What the subject's own location check says. All of it comes from that check, and none from the verdict. */
 export interface Device {
@@ -12,11 +12,11 @@ export interface Device {
 
 export interface Location {
   /**
-   * `confirmed` is a CONFIRMED verdict that is clear of any zones. `near` rests on the device, which is wholly inside:
-   * timing proves the key near, and does not contradict it.
+   * `confirmed` is a CONFIRMED verdict that is clear of any zones, with no doubt against it. `near` rests on the device,
+   * which is wholly inside: timing proves the key near, and does not contradict it.
    */
   result: Decision;
-  /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device or travel. */
+  /** The cause of `neither`, and absent with `near`. With `confirmed` it is `no_device`, `device_vague` or one of `confirmedDespite`. */
   doubt?: Doubt;
   claims: Claims;
 }
@@ -56,6 +56,8 @@ export function weigh(claims: Claims, want: Want, wantedAddress: boolean, nearKm
   if (!wantedAddress || bound === Infinity) return neither("unmeasured");
   if (bound > nearKm) return neither("too_far");
   if (claims.zones?.status === "inside") return neither("in_zone");
+  const against = confirmed && confirmedDoubt(claims, want.confirmedDespite, device);
+  if (against) return neither(against);
   const doubt = statedDoubt(claims) ?? doubtOf(claims, device);
   if (!clearOfZones(claims, want)) return neither(doubt ?? "zones_unproven");
   if (confirmed) return { result: "confirmed", doubt, claims };
@@ -63,7 +65,7 @@ export function weigh(claims: Claims, want: Want, wantedAddress: boolean, nearKm
 }
 
 /** A doubt from the ask's previous verdict, or its device's flags or date. It stands even if the gate is given another device. */
-export function statedDoubt({ travel, device }: Claims, except: StatedDoubt[] = []): Doubt | undefined {
+export function statedDoubt({ travel, device }: Claims, except: Doubt[] = []): Doubt | undefined {
   const holds = {
     impossible_travel: travel?.impossible,
     device_flagged: Boolean(device?.flags?.length),
@@ -72,12 +74,24 @@ export function statedDoubt({ travel, device }: Claims, except: StatedDoubt[] = 
   return statedDoubts.find((doubt) => holds[doubt] && !except.includes(doubt));
 }
 
-function doubtOf({ outcome, within }: Claims, device?: Device): Doubt | undefined {
+/** The first doubt that stops a CONFIRMED. It goes by the facts, so that no doubt hides another. */
+export function confirmedDoubt(claims: Claims, except: Doubt[] = [], device = askedDevice(claims)): Doubt | undefined {
+  const stated = statedDoubt(claims, except);
+  if (stated || !device) return stated;
+  const doubt = device.kmInside <= 0 ? "device_outside" : contradiction(claims, device);
+  return doubt && !except.includes(doubt) ? doubt : undefined;
+}
+
+function doubtOf(claims: Claims, device?: Device): Doubt | undefined {
   if (!device) return "no_device";
   if (device.kmInside <= 0) return "device_outside";
-  if (device.kmInside < device.accuracyKm) return "device_vague";
-  const agrees = outcome !== "REJECTED" && within && distanceKm(device.position, within.centre) <= within.radius_km + device.accuracyKm;
-  return agrees ? undefined : "device_contradicted";
+  return device.kmInside < device.accuracyKm ? "device_vague" : contradiction(claims, device);
+}
+
+/** It holds for any device once the discs have excluded the ask's: a gate has no discs to test another against. */
+function contradiction({ outcome, within, device: asked }: Claims, device: Device): Doubt | undefined {
+  const overlaps = within && distanceKm(device.position, within.centre) <= within.radius_km + device.accuracyKm;
+  return overlaps && outcome !== "REJECTED" && !asked?.excluded ? undefined : "device_contradicted";
 }
 
 function distanceKm(a: Point, b: Point): number {

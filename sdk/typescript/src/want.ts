@@ -38,6 +38,11 @@ interface Wanted {
   zonesByDevice?: boolean;
   /** The doubts that `Gate.near` lets through. */
   nearDespite?: StatedDoubt[];
+  /**
+   * The doubts that do not stop a CONFIRMED. Each may be the only sign that the key is on a rented machine. See
+   * journal/doubted-confirmations.md.
+   */
+  confirmedDespite?: ConfirmedDoubt[];
   /** The commitment whose blocks must have been located too. */
   data?: string;
   /** The least that the challenge must have asked for. Its `waive` lists the waivers to accept. */
@@ -49,6 +54,10 @@ interface Wanted {
 /** The doubts that come from what an ask states, in the order in which they are looked for. */
 export const statedDoubts = ["impossible_travel", "device_flagged", "device_stale"] as const;
 export type StatedDoubt = (typeof statedDoubts)[number];
+
+/** The doubts that stop a CONFIRMED. That a device is missing or vague says nothing against one. */
+const confirmedDoubts = [...statedDoubts, "device_outside", "device_contradicted"] as const;
+export type ConfirmedDoubt = (typeof confirmedDoubts)[number];
 
 const issuer = "regioncheck";
 const noData = "none";
@@ -73,6 +82,7 @@ const wantMembers: Record<keyof Want, Test> = {
   zonesHashes: (value) => Array.isArray(value) && value.every(text),
   zonesByDevice: flag,
   nearDespite: (value) => Array.isArray(value) && value.every((name) => statedDoubts.some((doubt) => doubt === name)),
+  confirmedDespite: (value) => Array.isArray(value) && value.every((name) => confirmedDoubts.some((doubt) => doubt === name)),
   data: text,
   policy: record,
   maxAgeMs: (value) => Number.isFinite(value) && Number(value) > 0,

@@ -52,6 +52,11 @@ test("a bet from Denver is confirmed, and the player's text stays text", async (
   assert.ok(shown.includes(`$20 on ${markup}, for ${markup}`), shown);
 });
 
+test("a machine in Denver whose device says that it is elsewhere takes no bet", async () => {
+  const dallas = { lat: 32.78, lon: -96.8 };
+  assert.match(await (await visit(inDenver, dallas)).bet(), /^Bet not taken.*outside Colorado/s);
+});
+
 test("an honest home is near, and is refused if it sends no location", async () => {
   const atHome = await sportsbook(denver, "broadband");
   assert.match(await (await visit(atHome, denver)).bet(), /^Bet taken on the device's own location.*Near:/s);

@@ -14,8 +14,8 @@ public record Claims(
   /** Everywhere within a radius of a centre. */
   public record Circle(Point centre, double radiusKm) {}
 
-  /** The ask's device, which the service did not measure. */
-  public record StatedDevice(Point position, double accuracyKm, double kmInside, long ageSeconds, List<String> flags) {
+  /** The ask's device, which the service did not measure. It is excluded if the discs of two valid reports each miss it. */
+  public record StatedDevice(Point position, double accuracyKm, double kmInside, long ageSeconds, List<String> flags, boolean excluded) {
     public StatedDevice {
       flags = Json.orEmpty(flags);
     }

@@ -47,24 +47,27 @@ public final class Gate {
     return new Gate(keys, true, InstantSource.system());
   }
 
-  /** Returns the claims of a fresh CONFIRMED for what is wanted. */
+  /** Returns the claims of a fresh CONFIRMED for what is wanted, with no doubt against it. See {@link Want#confirmedDespite}. */
   public Claims pass(String token, Want want) throws GateException, IOException, InterruptedException {
     Claims claims = readAtAddress(token, want);
     GateException.require("CONFIRMED".equals(claims.outcome()), Code.NOT_CONFIRMED, "the verdict is " + claims.outcome() + " (" + claims.reason() + ")");
-    return clearOfZones(claims, want);
+    requireClearOfZones(claims, want);
+    String doubt = want.doubtAgainstConfirmed(claims, Weighing.askedDevice(claims));
+    GateException.require(doubt == null, Code.DOUBTED, "the verdict is CONFIRMED, but has the doubt " + doubt);
+    return claims;
   }
 
   /**
    * Returns the claims of a fresh verdict that proves a holder of the key within km of the region. Every neighbouring place is near too.
-   * Unless the verdict is CONFIRMED, it refuses impossible travel and a flagged or stale device. See {@link Want#nearDespite}.
+   * It refuses impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that pass does. See {@link Want#nearDespite}.
    */
   public Claims near(String token, Want want, double km) throws GateException, IOException, InterruptedException {
     requireDistance(km);
     Claims claims = readAtAddress(token, want);
     GateException.require(want.boundKm(claims) <= km, Code.NOT_NEAR, "the verdict does not prove the key within " + km + " km of the region");
-    clearOfZones(claims, want);
+    requireClearOfZones(claims, want);
     String doubt = want.doubtAgainstNear(claims);
-    GateException.require(doubt == null, Code.NOT_NEAR, "the verdict is not CONFIRMED, and has the doubt " + doubt);
+    GateException.require(doubt == null, Code.NOT_NEAR, "the verdict has the doubt " + doubt);
     return claims;
   }
 
@@ -73,7 +76,7 @@ public final class Gate {
     return locate(token, want, nearKm, null);
   }
 
-  /** Weighs it with another device, unless that is null. */
+  /** Weighs it with another device, unless that is null. Only the ask's has been tested against each disc. */
   public Location locate(String token, Want want, double nearKm, Device device) throws GateException, IOException, InterruptedException {
     requireDistance(nearKm);
     GateException.require(device == null || device.valid(), Code.BAD_WANT, "a device needs a position, and an accuracy above zero");
@@ -133,9 +136,8 @@ public final class Gate {
     return Json.GSON.fromJson(new String(Base64.getUrlDecoder().decode(part), StandardCharsets.UTF_8), type);
   }
 
-  private static Claims clearOfZones(Claims claims, Want want) throws GateException {
+  private static void requireClearOfZones(Claims claims, Want want) throws GateException {
     GateException.require(want.clearOfZones(claims), Code.NOT_CLEAR, "the verdict does not prove the key clear of the region's zones");
-    return claims;
   }
 
   private static void requireDistance(double km) throws GateException {

@@ -5,7 +5,7 @@ public final class GateException extends Exception {
   private static final long serialVersionUID = 1;
 
   /** Why it was stopped. */
-  public enum Code { BAD_WANT, FORGED, MISMATCH, STALE, LAB, NOT_CONFIRMED, NOT_NEAR, NOT_CLEAR }
+  public enum Code { BAD_WANT, FORGED, MISMATCH, STALE, LAB, NOT_CONFIRMED, NOT_NEAR, NOT_CLEAR, DOUBTED }
 
   private final Code code;
 

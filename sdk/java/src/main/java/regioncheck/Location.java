@@ -3,6 +3,6 @@ package regioncheck;
 /**
  * A gate's answer for a true, fresh verdict.
  *
- * @param doubt the cause of NEITHER, and null with NEAR. With CONFIRMED it can only be about the device or travel.
+ * @param doubt the cause of NEITHER, and null with NEAR. With CONFIRMED it is no_device, device_vague or one of {@link Want#confirmedDespite}.
  */
 public record Location(Decision result, String doubt, Claims claims) {}

@@ -5,10 +5,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import regioncheck.GateException.Code;
 
 /** What a verdict must be about. Each method returns a changed copy, and refuses null: no slip may turn a check off. */
 public final class Want implements Cloneable {
+  /** The doubts that stop a CONFIRMED. That a device is missing or vague says nothing against one. */
+  private static final List<String> AGAINST_CONFIRMED =
+      List.of("impossible_travel", "device_flagged", "device_stale", "device_outside", "device_contradicted");
+
   private final String tenant;
   private final String subject;
   private final String region;
@@ -17,6 +22,7 @@ public final class Want implements Cloneable {
   private boolean anySubjectKey;
   private boolean zonesByDevice;
   private List<String> nearDespite = List.of();
+  private List<String> confirmedDespite = List.of();
   // Each of these is null until it is wanted.
   private String subjectKey;
   private List<String> addresses;
@@ -71,6 +77,14 @@ public final class Want implements Cloneable {
     return with(want -> want.nearDespite = List.of(doubts));
   }
 
+  /**
+   * The doubts that do not stop a CONFIRMED, of those three, device_outside and device_contradicted. Each may be the only sign
+   * that the key is on a rented machine. See journal/doubted-confirmations.md.
+   */
+  public Want confirmedDespite(String... doubts) {
+    return with(want -> want.confirmedDespite = List.of(doubts));
+  }
+
   /** The commitment whose blocks must have been located too. */
   public Want data(String commitment) {
     return with(want -> want.data = Objects.requireNonNull(commitment));
@@ -102,6 +116,7 @@ public final class Want implements Cloneable {
     GateException.require(maxAge == null || maxAge.compareTo(Duration.ZERO) > 0, Code.BAD_WANT, "maxAge must be above zero");
     boolean known = List.of("impossible_travel", "device_flagged", "device_stale").containsAll(nearDespite);
     GateException.require(known, Code.BAD_WANT, "nearDespite takes only impossible_travel, device_flagged and device_stale");
+    GateException.require(AGAINST_CONFIRMED.containsAll(confirmedDespite), Code.BAD_WANT, "confirmedDespite takes only " + AGAINST_CONFIRMED);
     if (addresses != null) {
       boolean valid = !addresses.isEmpty() && addresses.size() <= 8 && addresses.stream().map(Prefix::parse).allMatch(Objects::nonNull);
       GateException.require(valid, Code.BAD_WANT, "address takes 1 to 8 addresses, or prefixes no wider than /16 in IPv4 and /32 in IPv6");
@@ -147,7 +162,16 @@ public final class Want implements Cloneable {
 
   /** Returns the doubt for which near refuses a verdict, or null. */
   String doubtAgainstNear(Claims claims) {
-    return "CONFIRMED".equals(claims.outcome()) ? null : Weighing.statedDoubt(claims, nearDespite);
+    if (!"CONFIRMED".equals(claims.outcome())) {
+      return Weighing.statedDoubt(claims, nearDespite);
+    }
+    List<String> either = Stream.concat(nearDespite.stream(), confirmedDespite.stream()).toList();
+    return Weighing.confirmedDoubt(claims, Weighing.askedDevice(claims), either);
+  }
+
+  /** Returns the doubt that stops a CONFIRMED, or null. The device may be null. */
+  String doubtAgainstConfirmed(Claims claims, Device device) {
+    return Weighing.confirmedDoubt(claims, device, confirmedDespite);
   }
 
   Instant freshUntil(Claims claims) {

@@ -123,6 +123,7 @@ class GateTest {
         case "regionHash" -> want.regionHash(value.getAsString());
         case "zonesHashes" -> want.zonesHashes(strings(value));
         case "zonesByDevice" -> value.getAsBoolean() ? want.zonesByDevice() : want;
+        case "confirmedDespite" -> want.confirmedDespite(strings(value));
         case "nearDespite" -> want.nearDespite(strings(value));
         case "data" -> want.data(value.getAsString());
         case "policy" -> want.policy(Json.GSON.fromJson(value, Policy.class));
