@@ -73,7 +73,7 @@ func (s *server) badBodies(t *testing.T) {
 			`[{"name":"a","key":""}]`:  "0.key is empty",
 		},
 		"PATCH /v1/fleet/servers/a":               {`{"data":""}`: "data is empty", `{"key":""}`: "key is empty", `{"region":""}`: "region is empty", `{"site":""}`: "site is empty"},
-		"PUT /v1/regions/mine?were=NAME=Colorado": {square: "the parameters are where, layer, centre"},
+		"PUT /v1/regions/mine?were=NAME=Colorado": {square: "the parameters are where, ignore_member, layer, centre"},
 	} {
 		for body, detail := range details {
 			s.refused(t, s.request(t, s.tenantKey, route, body), api.CodeBadRequest, detail)

@@ -798,6 +798,7 @@ paths:
         - $ref: '#/components/parameters/name'
         - {name: where, in: query, schema: {type: array, items: {type: string}}, description: Each is PROPERTY=VALUE. A feature needs one of the values of each property. Without it all are joined.}
         - {name: layer, in: query, schema: {type: string}, description: A member of a zip or an object of a TopoJSON file.}
+        - {name: ignore_member, in: query, schema: {type: array, items: {type: string}}, description: 'Each names a member or a property that would have the file refused, and is harmless.'}
         - {name: centre, in: query, schema: {type: string}, description: 'LAT,LON of the point that verifiers must surround.'}
         - $ref: '#/components/parameters/tenant'
       requestBody:
@@ -911,6 +912,7 @@ paths:
         - {name: name_by, in: query, schema: {type: string, default: name}, description: The property that names each zone.}
         - {name: where, in: query, schema: {type: array, items: {type: string}}, description: As for a region.}
         - {name: layer, in: query, schema: {type: string}, description: As for a region.}
+        - {name: ignore_member, in: query, schema: {type: array, items: {type: string}}, description: As for a region.}
         - $ref: '#/components/parameters/tenant'
       requestBody:
         required: true

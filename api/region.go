@@ -8,6 +8,8 @@ type RegionOptions struct {
 	Where []string
 	// Layer chooses a member of a zip, or an object of a TopoJSON file.
 	Layer string
+	// IgnoreMembers names members that are not known to be harmless, and properties that look like rings, to be passed over.
+	IgnoreMembers []string
 	// Centre overrides the file's own centre, or the derived one.
 	Centre *Point
 }

@@ -35,9 +35,10 @@ type ZoneFinding struct {
 
 // ZoneOptions say how to read an uploaded file of zones.
 type ZoneOptions struct {
-	// Where and Layer are as in RegionOptions.
-	Where []string
-	Layer string
+	// Where, Layer and IgnoreMembers are as in RegionOptions.
+	Where         []string
+	Layer         string
+	IgnoreMembers []string
 	// NameBy is the property that names each zone. It is "name" if empty.
 	NameBy string
 }

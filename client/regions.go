@@ -16,7 +16,7 @@ const uploadTimeout = 2 * time.Minute
 // PutRegion uploads a boundary file as the region's next version. With an admin key and no Config.Tenant,
 // the region is one that all tenants share.
 func (c *Client) PutRegion(ctx context.Context, name string, file []byte, options api.RegionOptions) (api.Region, error) {
-	query := url.Values{"where": options.Where}
+	query := url.Values{"where": options.Where, "ignore_member": options.IgnoreMembers}
 	if options.Layer != "" {
 		query.Set("layer", options.Layer)
 	}
@@ -66,7 +66,7 @@ func (c *Client) RemoveRecheck(ctx context.Context, region string) error {
 
 // PutZones uploads a boundary file as the next version of a region's exclusion zones. It replaces all of them.
 func (c *Client) PutZones(ctx context.Context, region string, file []byte, options api.ZoneOptions) (api.ZoneLayer, error) {
-	query := url.Values{"where": options.Where}
+	query := url.Values{"where": options.Where, "ignore_member": options.IgnoreMembers}
 	if options.Layer != "" {
 		query.Set("layer", options.Layer)
 	}

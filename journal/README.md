@@ -151,6 +151,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [One way to outlast a restore](one-way-to-outlast.md)
 - [Numbers that jump after a cold start](jumping-numbers.md)
 - [Input that a reader does not use](unread-input.md)
+- [A boundary file's members are listed, and not guessed at](known-members.md)
 - [Spellings of a name](spellings.md)
 - [When to believe a bucket](believing-a-bucket.md)
 - [Running in pods](pods.md)

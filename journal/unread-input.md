@@ -1,5 +1,7 @@
 # Readers refuse what they do not understand
 
+For GeoJSON and TopoJSON, [a list of known members](known-members.md) has since replaced the tests of plain text and of paging.
+
 **The problem.** Testers (models) found four more ways to change a region with no word: a GML border beside a STAC item in a zip, a download that says it is cut
 short, a second `--where`, and a hole under an unknown member. In the first, a prover 850 km outside was CONFIRMED. Earlier fixes had each added a pattern to a
 list of what may be a border, and each tester had found a form outside it. The last commit with those lists is 8cff8e7d.

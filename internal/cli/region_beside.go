@@ -131,7 +131,7 @@ told to take the device's word. Gates of release 0.5.1 cannot be told, so upgrad
 			return a.printZones(cmd, layer)
 		}),
 	}
-	addFeatureFlags(command, &options.Where, &options.Layer)
+	addFeatureFlags(command, &options.Where, &options.IgnoreMembers, &options.Layer)
 	command.Flags().StringVar(&options.NameBy, "name-by", "name", "the `PROPERTY` that names each zone")
 	return command
 }

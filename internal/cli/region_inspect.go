@@ -62,7 +62,7 @@ Positions on the command line have the latitude first; GeoJSON has the longitude
 		},
 	}
 	command.Flags().Var(&contains, "contains", "say whether this point is inside")
-	addRegionFlags(command, &options.Where, &options.Layer, &centre)
+	addRegionFlags(command, &options.Where, &options.IgnoreMembers, &options.Layer, &centre)
 	return command
 }
 

@@ -35,7 +35,7 @@ that the verifiers in service can confirm. The exit code is 3 if no challenge wo
 				return err
 			}
 			if try {
-				shape, err := region.Parse(data, region.Options{Where: options.Where, Layer: options.Layer, Centre: centre.point})
+				shape, err := region.Parse(data, region.Options{Where: options.Where, Layer: options.Layer, IgnoreMembers: options.IgnoreMembers, Centre: centre.point})
 				if err != nil {
 					return fmt.Errorf("%s: %w", args[1], err)
 				}
@@ -52,7 +52,7 @@ that the verifiers in service can confirm. The exit code is 3 if no challenge wo
 			})
 		}),
 	}
-	addRegionFlags(command, &options.Where, &options.Layer, &centre)
+	addRegionFlags(command, &options.Where, &options.IgnoreMembers, &options.Layer, &centre)
 	command.Flags().BoolVar(&try, "try", false, "upload nothing, and say how coverage would change")
 	return command
 }
@@ -135,12 +135,13 @@ func writeNotes(w io.Writer, notes []string) {
 }
 
 // addRegionFlags adds the flags that say how to read a boundary file.
-func addRegionFlags(command *cobra.Command, where *[]string, layer *string, centre *pointFlag) {
-	addFeatureFlags(command, where, layer)
+func addRegionFlags(command *cobra.Command, where, ignored *[]string, layer *string, centre *pointFlag) {
+	addFeatureFlags(command, where, ignored, layer)
 	command.Flags().Var(centre, "centre", "the point that verifiers must surround; default: the file's centre property, or derived")
 }
 
-func addFeatureFlags(command *cobra.Command, where *[]string, layer *string) {
+func addFeatureFlags(command *cobra.Command, where, ignored *[]string, layer *string) {
 	command.Flags().StringArrayVar(where, "where", nil, "use the features with this `PROPERTY=VALUE`; more values of a property add features, and more properties narrow them; default: all")
 	command.Flags().StringVar(layer, "layer", "", "use this member of a zip, or object of a TopoJSON file")
+	command.Flags().StringArrayVar(ignored, "ignore-member", nil, "pass over the member or property of this `NAME`, which you know to be harmless; may be repeated")
 }

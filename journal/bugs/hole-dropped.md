@@ -15,6 +15,6 @@
 **Other notations and languages.** A descriptive member such as `metadata` is also refused for a run of numbers that ends with the pair that it began with. See `TestARingInANotationOfItsOwnIsRefused`. Pages in any language now have [one rule](page-taken-for-whole.md).
 
 **A bug of the fix,** found by a tester (a model). A table of years and populations was refused as a ring. Lists that run from one year to another are now passed over (`TestATableAmongThePropertiesIsNoRing`).
-Townships such as `1N 68W` are still refused, since they read as places.
+Townships such as `1N 68W` read as places, and need [`--ignore-member`](../known-members.md), which came with a list of known members.
 
 What is left shows in `internal/geo/region/known_test.go`.

@@ -17,10 +17,7 @@ A border may also have plain words, or numbers and links beside a total that mat
 It also refused 34 of that tester's 54 whole collections, which were chosen to be hard. The members of standards and of common tools among those are now known. The rest, such as a geocoder's `limit`, cannot be told from paging, and 11 are still refused.
 That mend took `length` for a label at any depth, where it can be a total. The tester showed that too, and only a link may now have one.
 
-**What is left.** A file that says so only in a sentence under a label such as `description` is taken for whole, and so is a border that says so in plain words under any name. No rule can tell that from a description.
-The tester also passed a last page whose only sign was an offset in its own link, and one with only `metadata.pages.total`. Those have no fix yet.
-The rule does not reach a ring in a private notation within a feature: properties may hold any text, and refusing unknown ones would refuse every published file. Both show in `internal/geo/region/known_test.go`.
+**Later.** The tester also passed a last page whose only sign was an offset in its own link, and one with only `metadata.pages.total`. [A list of known members](../known-members.md) has replaced this fix, and refuses both.
+It says what is left.
 
-**Tests.** `TestAPageIsRefusedWhereverAndHoweverItSaysSo`, `TestOnlyABorderMayHaveUnknownWords` and `TestWhatServersSayOfAWholeAnswerIsUnderstood`.
-
-`TestKnownAPageWhoseOnlySignIsItsOwnURLIsTakenForWhole`, `TestKnownACountOfPagesIsTakenForACountOfFeatures` and `TestKnownAWholeAnswerOfAGeocoderIsRefusedForItsLimit` are expected to fail.
+**Tests.** `TestAPageIsRefusedWhereverAndHoweverItSaysSo` and `TestWhatServersSayOfAWholeAnswerIsUnderstood`.

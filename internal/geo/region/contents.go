@@ -14,6 +14,7 @@ import (
 
 // contents is what was chosen from a file.
 type contents struct {
+	rules    memberRules
 	polygons []polygon
 	centres  []geo.Point
 	notes    []string
@@ -23,13 +24,13 @@ type contents struct {
 
 // collect reads the geometries of some of the chosen features.
 func (in *reading) collect(features []feature) (*contents, error) {
-	c, layers := new(contents), in.layers
+	c, layers := &contents{rules: in.rules}, in.layers
 	for _, f := range features {
 		before, pointsBefore, ignoredBefore := len(c.polygons), c.points, c.ignored()
 		if err := f.geometry.addTo(c, f.label()); err != nil {
 			return nil, err
 		}
-		if err := f.refuseRings(); err != nil {
+		if err := f.refuseRings(in.rules); err != nil {
 			return nil, fmt.Errorf("%s: %w", f.label(), err)
 		}
 		if c.points > pointsBefore && len(c.polygons) == before { // Beside a polygon, a point is its centre.

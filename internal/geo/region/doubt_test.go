@@ -97,7 +97,7 @@ func TestAHoleInAnUnusualFormIsNotFilled(t *testing.T) {
 		assert.ErrorContains(t, err, refusal, file)
 	}
 	for _, member := range []string{
-		`"holes":0`, `"bbox":[0,0,0,9,9,0]`, `"label":{"lng":4,"lat":4}`, `"metadata":[{"year":1,"n":2},{"year":2,"n":3},{"year":3,"n":4}]`,
+		`"holes":[]`, `"bbox":[0,0,0,9,9,0]`, `"label":{"lng":4,"lat":4}`, `"metadata":[{"year":1,"n":2},{"year":2,"n":3},{"year":3,"n":4}]`,
 	} {
 		mustParse(t, with(member))
 	}

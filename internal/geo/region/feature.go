@@ -16,8 +16,6 @@ type feature struct {
 	layer    string // the member of a zip or a topology that it is from
 	// wholeLayer says that it stands for a layer that cannot be read. Any condition might match there.
 	wholeLayer bool
-	// ifZone refuses it as a zone, since its collection may say, in words that are not known, that there are more pages.
-	ifZone error
 	attributes
 }
 
@@ -42,17 +40,18 @@ func (a *attributes) add(name, value string) {
 }
 
 // refuseRings fails if a property holds a ring, which may be a hole or the border that was meant.
-func (a *attributes) refuseRings() error {
+func (a *attributes) refuseRings(rules memberRules) error {
 	var found []string
 	for name, value := range a.properties {
-		if holdsRing(name, value) {
+		if holdsRing(name, value) && !rules.ignores(name) {
 			found = append(found, name)
 		}
 	}
 	if found == nil {
 		return nil
 	}
-	return fmt.Errorf("the property %.40q has positions, which may be part of the border: move them into the geometry, or remove it", slices.Min(found))
+	return fmt.Errorf("the property %.40q has positions, which may be part of the border: move them into the geometry, "+
+		"or if they are harmless name it with --ignore-member", slices.Min(found))
 }
 
 // maxLayerName bounds a name that every feature of its layer has.

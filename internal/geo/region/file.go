@@ -17,7 +17,7 @@ const convert = "ogr2ogr -t_srs EPSG:4326 out.geojson FILE"
 var errFileTooLarge = fmt.Errorf("the file is over the limit of %d MiB, once unpacked: simplify it, or save the region alone", MaxBytes>>20)
 
 // readFile returns the features of a file in any format that is understood.
-func readFile(data []byte) ([]feature, error) {
+func readFile(data []byte, rules memberRules) ([]feature, error) {
 	if len(data) > MaxBytes {
 		return nil, errFileTooLarge
 	}
@@ -25,7 +25,7 @@ func readFile(data []byte) ([]feature, error) {
 	var err error
 	switch kind := mimetype.Detect(data); {
 	case bytes.HasPrefix(data, []byte("PK\x03\x04")):
-		return readZip(data)
+		return readZip(data, rules)
 	case kind.Is("application/gzip"):
 		packed, err = gzip.NewReader(bytes.NewReader(data))
 	case kind.Is("application/x-bzip2"):
@@ -34,13 +34,13 @@ func readFile(data []byte) ([]feature, error) {
 		// A decoder with a concurrency of 1 starts no goroutine, and needs no Close.
 		packed, err = zstd.NewReader(bytes.NewReader(data), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBytes))
 	default:
-		return readPlain(data)
+		return readPlain(data, rules)
 	}
 	left := MaxBytes
 	if data, err = unpack(packed, err, &left); err != nil {
 		return nil, err
 	}
-	return readPlain(data)
+	return readPlain(data, rules)
 }
 
 // unpack reads what a decompressor gives, if it opened, and takes its length from left.
@@ -58,7 +58,7 @@ func unpack(r io.Reader, err error, left *int) ([]byte, error) {
 }
 
 // readPlain reads a file that is not compressed, or names its format.
-func readPlain(data []byte) ([]feature, error) {
+func readPlain(data []byte, rules memberRules) ([]feature, error) {
 	switch kind := mimetype.Detect(data); {
 	case bytes.HasPrefix(data, shapeMagic):
 		return nil, errors.New("the file is one part of a Shapefile: put the .shp, .shx, .dbf and .prj files in a zip, and give that")
@@ -77,7 +77,7 @@ func readPlain(data []byte) ([]feature, error) {
 	case bytes.HasPrefix(start, []byte("<")):
 		return readKML(text)
 	case len(start) == 0 || start[0] == '{' || start[0] == '[':
-		return readJSON(text)
+		return readJSON(text, rules)
 	}
 	return nil, fmt.Errorf("the file is %s, not GeoJSON, TopoJSON, KML or a zipped Shapefile: if it holds polygons, convert it with %s",
 		mimetype.Detect(data), convert)

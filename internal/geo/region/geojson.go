@@ -49,22 +49,10 @@ func (p *properties) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 }
 
 // addTo adds each property. Some exporters write an empty list for none.
-func (p *properties) addTo(a *attributes) error {
-	if p.Kind() != '{' {
-		return nil
-	}
-	in := jsontext.NewDecoder(bytes.NewBuffer(p.Value), lenient, repeatedNames)
-	_, err := in.ReadToken()
-	for err == nil && in.PeekKind() == '"' {
-		var name string
-		var value jsontext.Value
-		if value, err = in.ReadValue(); err == nil {
-			name = typed(value)
-			value, err = in.ReadValue()
-		}
+func (p *properties) addTo(a *attributes) {
+	for name, value := range membersOf(p.Value) {
 		a.add(name, typed(value))
 	}
-	return err
 }
 
 // typed returns a value as someone would type it.
@@ -89,12 +77,11 @@ func decodeText(data []byte) ([]byte, error) {
 }
 
 // readJSON returns the features of a file, which may hold one object to a line.
-func readJSON(text []byte) (features []feature, err error) {
+func readJSON(text []byte, rules memberRules) (features []feature, err error) {
 	if bytes.Count(text, []byte("{")) > maxObjects {
 		return nil, errTooManyObjects
 	}
 	text = bytes.ReplaceAll(text, []byte("\x1e"), []byte(" ")) // the record separator of RFC 8142
-	facts := 0
 	for in := jsontext.NewDecoder(bytes.NewBuffer(text), lenient); ; {
 		var top object
 		if err := json.UnmarshalDecode(in, &top); errors.Is(err, io.EOF) {
@@ -105,21 +92,17 @@ func readJSON(text []byte) (features []feature, err error) {
 		if err := top.checkCRS(); err != nil {
 			return nil, err
 		}
-		if err := top.checkMembers(); err != nil && (top.Type == "FeatureCollection" || top.Type == "Topology") {
-			return nil, err
-		}
-		var ifZones error
 		if top.Type == "FeatureCollection" || top.Type == "GeometryCollection" || top.Type == "Topology" {
-			if ifZones, err = top.checkWhole(&facts); err != nil {
+			if err := top.checkCollection(rules); err != nil {
 				return nil, err
 			}
 		}
-		members, before := []*object{&top}, len(features)
+		members := []*object{&top}
 		switch top.Type {
 		case "":
 			return nil, errUntyped
 		case "Topology":
-			found, err := readTopology(&top)
+			found, err := readTopology(&top, rules)
 			if err != nil {
 				return nil, err
 			}
@@ -128,33 +111,31 @@ func readJSON(text []byte) (features []feature, err error) {
 			members = top.Features
 		}
 		for _, member := range members {
-			f, err := cmp.Or(member, &object{Type: "Feature"}).feature(len(features) + 1)
+			f, err := cmp.Or(member, &object{Type: "Feature"}).feature(len(features)+1, rules)
 			if err != nil {
 				return nil, err
 			}
 			features = append(features, f)
 		}
-		for i := before; i < len(features); i++ {
-			features[i].ifZone = ifZones
-		}
 	}
 }
 
-func (o *object) feature(number int) (feature, error) {
+func (o *object) feature(number int, rules memberRules) (feature, error) {
 	f := feature{geometry: o, number: number, attributes: attributes{properties: map[string]string{}}}
 	if o.Type == "Feature" {
 		f.geometry = o.Geometry
 	}
-	if err := o.Properties.addTo(&f.attributes); err != nil {
-		return f, fmt.Errorf("%s: %w", f.label(), err)
-	}
+	o.Properties.addTo(&f.attributes)
 	if _, has := f.properties["id"]; !has && len(o.ID) > 0 {
 		f.add("id", typed(o.ID))
 	}
 	if err := o.checkCRS(); err != nil {
 		return f, fmt.Errorf("%s: %w", f.label(), err)
 	}
-	if err := o.checkMembers(); err != nil && o.Type == "Feature" {
+	if o.Type != "Feature" { // A geometry's members are checked if it is chosen.
+		return f, nil
+	}
+	if err := o.checkMembers(rules); err != nil {
 		f.geometry = unreadable{fmt.Errorf("%s: %w", f.label(), err)}
 	}
 	return f, nil
@@ -243,7 +224,7 @@ func (o *object) eachPolygonal(c *contents, name string, add func(g *object, nam
 	default:
 		return fmt.Errorf("%s has the type %.40q, where a Polygon or MultiPolygon is needed", name, o.Type)
 	}
-	if err := o.checkMembers(); err != nil {
+	if err := o.checkMembers(c.rules); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil

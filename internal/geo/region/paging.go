@@ -1,206 +1,118 @@
 package region
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
-	"regexp"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// Each server has its own way to say that an answer is one page of several, in any language and at any depth. So whatever a
-// collection says of itself must be understood, or the file is refused. The usual names for paging serve only to give a
-// better message, and to accept an answer that says that it is whole.
-
-// A fact is one value that a collection has beside its features.
-type fact struct {
-	// names are those of the members that it is within, from the outermost.
-	names []string
-	value jsontext.Value
-}
-
-func (f fact) String() string { return fmt.Sprintf("%.80q", strings.Join(f.names, ".")) }
-
-var notLetters = regexp.MustCompile(`\PL`)
-
-// wordsOf spells a name for the patterns below: in lower case, and with nothing between its words.
-func wordsOf(name string) string { return notLetters.ReplaceAllString(strings.ToLower(name), "") }
-
-const itemWord = `((feature|record|result|row|item|element|object)s?)?`
-
-var (
-	otherPage = regexp.MustCompile(`^(exceededtransferlimit|(odata|has|is)?(next|prev|previous|more|truncated|continuation|cursor)(page|results)?(token|cursor|link|ur[il]|offset)?)$`)
-	pageTotal = regexp.MustCompile(`^((total|num|numberof)pages|pagecount|lastpage)$`)
-	itemTotal = regexp.MustCompile(`^(odata)?` + itemWord + `(total|count|matched|returned|found|hits|number|numberof|num)+` + itemWord + `(count)?$`)
-	// grandTotal is a count of all pages, where a bare count may be of one.
-	grandTotal = regexp.MustCompile(`total|matched`)
-
-	// settings are the members whose insides belong to a standard or a map editor, and say nothing of pages.
-	settings = regexp.MustCompile(`^(` + strings.Join(otherCRSMembers, "|") +
-		`|bbox|bounds|boundingbox|center|centre|centroid|style|tippecanoe|featureschema|assets|columns|umapoptions|storage|visible|` +
-		`zoom|rank|displayonload|browsable|incaption|simplified|has[zm]|geometrydimension|templated|system(assetsize|index|timestart|timeend))$`)
-	// labels, with descriptive, are the names of text and numbers that say what the data is, and who made it when.
-	labels = regexp.MustCompile(`^(properties|meta|self|type|hreflang|method|profile|contact|email|owner|publisher|creator|provider|organi[sz]ation|credits?|` +
-		`copyright.*|notes?|comments?|language|lang|encoding|units?|scale|[xyz]+coordinateresolution|epsg|proj|(file|layer|dataset)name|` +
-		`(source|licen[cs]e)url|kind|fips|geoid|country|state|county|region|(total)?area|(schema|format|api|stac)?version|api|(object|layer|f)?id|` +
-		`year|vintage|date|(last)?(created|updated|modified|generated|published|exported|fetched|retrieved|snapshot)(at|on|date|by)?)$`)
-	// relations are those of links that lead to no other page.
-	relations = regexp.MustCompile(`^(self|alternate|canonical|collection|root|parent|up|item|describedby|license|enclosure|profile|type|about|via|service(desc|doc))$`)
-	wgs84     = regexp.MustCompile(`(?i)^(wgs[ _]?(19)?84|epsg:4326|(ogc:)?crs84)$`)
-)
-
-// The limits on the work for facts. No usual name is deeper or longer.
-const (
-	maxFacts     = 20_000 // in a file
-	maxFactDepth = 8
-	maxFactName  = 64
-)
-
-// eachFact calls visit with every value of the object's properties and other members, but for settings.
-func (o *object) eachFact(visit func(fact)) {
-	var walk func(in *jsontext.Decoder, names []string)
-	walk = func(in *jsontext.Decoder, names []string) {
-		kind := in.PeekKind()
-		if kind != '{' && kind != '[' || len(names) == maxFactDepth {
-			value, _ := in.ReadValue() // It has been decoded once.
-			visit(fact{names, value})
-			return
-		}
-		_, _ = in.ReadToken()
-		for next := in.PeekKind(); next != '}' && next != ']' && next != 0; next = in.PeekKind() {
-			if kind == '[' {
-				walk(in, names)
-			} else if name, _ := in.ReadValue(); settings.MatchString(wordsOf(typed(name))) || typed(name) == "@context" {
-				_ = in.SkipValue()
-			} else {
-				walk(in, append(names, fmt.Sprintf("%.*s", maxFactName, typed(name))))
-			}
-		}
-		_, _ = in.ReadToken()
-	}
-	if len(o.Others) > 0 {
-		walk(jsontext.NewDecoder(bytes.NewBuffer(o.Others), lenient), nil)
-	}
-	if len(o.Properties.Value) > 0 {
-		walk(jsontext.NewDecoder(bytes.NewBuffer(o.Properties.Value), lenient, repeatedNames), []string{"properties"})
-	}
-}
-
-// paging is what a collection's facts say of other pages. Each text describes the first fact of its kind, or is empty.
-type paging struct {
+// A page is what a collection says, in the words of WFS, OGC API or ArcGIS, of being only part of a download. Each method that
+// adds a member reports whether it understood the value. Each text names the first member of its kind, or is empty.
+type page struct {
 	features int
-	// more shows that there are other pages.
-	more string
-	// link is to another page, which some servers give even if that would be empty.
-	link string
-	// unknown is not understood. unknownSign is also no plain words, and unknownFlag is true.
-	unknown, unknownSign, unknownFlag string
-	// counted says that a total is the number of features, and matched that WFS or OGC API defines it as one of all pages.
-	counted, matched bool
+	// matched says that the server's total of all pages is the number of features.
+	matched bool
+	// cutShort shows that features are missing. toOtherPage has a link to the next or the previous page, and toUnknown has
+	// one whose relation is not known.
+	cutShort, toOtherPage, toUnknown string
+	// toEnd has a link to the first or the last page, which may be this one.
+	toEnd string
 }
 
-// checkWhole refuses a collection that may have only some of a download's features. A border that lacks a page confirms too
-// few, but zones that lack one clear too many. So only a border may have unknown words, or unknown numbers and links beside a total
-// that shows it to be whole. The error that zones would get is returned as ifZones. facts counts those of the whole file.
-func (o *object) checkWhole(facts *int) (ifZones, err error) {
-	p := paging{features: len(o.Features) + len(o.Geometries)}
+func newPage(o *object) *page {
+	p := &page{features: len(o.Features) + len(o.Geometries)}
 	for _, layer := range o.Objects {
 		if layer != nil {
 			p.features += max(1, len(layer.Geometries))
 		}
 	}
-	o.eachFact(func(f fact) {
-		if *facts++; *facts <= maxFacts {
-			p.add(f)
-		}
-	})
-	if *facts > maxFacts {
-		return nil, fmt.Errorf("the file is over the limit of %d values beside its features: save the features alone", maxFacts)
-	}
-	if p.matched { // Some servers count only the page there.
-		keepFirst(&p.unknown, p.link)
-	} else {
-		keepFirst(&p.more, p.link)
-	}
-	if sign := p.more; sign != "" {
-		return nil, fmt.Errorf("the file is only part of a download, as its %s shows: fetch the rest, as ogr2ogr does from the server's URL, or ask for fewer features. If it is whole, remove that member", sign)
-	}
-	const doubt = "the file has the unknown member %s, which may say that it is only part of a download: if it is whole, remove that member"
-	switch {
-	case p.unknownFlag != "":
-		return nil, fmt.Errorf(doubt, p.unknownFlag)
-	case p.unknownSign != "" && !p.counted:
-		return nil, fmt.Errorf(doubt, p.unknownSign)
-	case p.unknown != "":
-		return fmt.Errorf(doubt, p.unknown), nil
-	}
-	return nil, nil
+	return p
 }
 
-func keepFirst(kept *string, text string) {
-	if *kept == "" {
-		*kept = text
-	}
-}
-
-func (p *paging) add(f fact) {
-	text := typed(f.value)
-	if text == "" || text == "null" {
-		return
-	}
-	name := wordsOf(f.names[len(f.names)-1])
+func (p *page) addCount(path string, value jsontext.Value) bool {
+	text := typed(value)
 	count, err := strconv.ParseFloat(text, 64)
-	isCount := (err == nil || text == "unknown") && name != "num" && name != "number" // Those alone may be any number.
 	switch {
-	case slices.ContainsFunc(f.names, func(name string) bool { return otherPage.MatchString(wordsOf(name)) }):
-		if text != "false" && text != "0" {
-			keepFirst(&p.more, f.String())
-		}
-	case (name == "rel" || f.names[0] == "links") && otherPage.MatchString(wordsOf(text)):
-		keepFirst(&p.link, fmt.Sprintf("%s of %.40q", f, text))
-	case name == "rel" && !relations.MatchString(wordsOf(text)):
-		keepFirst(&p.unknown, fmt.Sprintf("%s of %.60q", f, text))
-		keepFirst(&p.unknownSign, fmt.Sprintf("%s of %.60q", f, text))
-	case name == "rel", name == "length" && f.names[0] == "links", wgs84.MatchString(text):
-	case name == "remark" && strings.Contains(text, "error"): // Overpass
-		keepFirst(&p.more, fmt.Sprintf("%s of %.80q", f, text))
-	case isCount && pageTotal.MatchString(name) && count > 1, isCount && itemTotal.MatchString(name) && count > float64(p.features):
-		keepFirst(&p.more, fmt.Sprintf("%s of %v, with %d features,", f, count, p.features))
-	case isCount && pageTotal.MatchString(name):
-	case isCount && itemTotal.MatchString(name):
-		if count == float64(p.features) && grandTotal.MatchString(name) {
-			p.counted = true
-			p.matched = p.matched || name == "numbermatched" || name == "totalfeatures"
-		}
-	case name == "status" && (text == "200" || strings.EqualFold(text, "ok") || text == "success"), name == "success" && text == "true":
-	case !f.isLabel():
-		keepFirst(&p.unknown, f.String())
-		if text == "true" {
-			keepFirst(&p.unknownFlag, f.String())
-		} else if !f.isWords() {
-			keepFirst(&p.unknownSign, f.String())
-		}
+	case err != nil:
+		return text == "unknown"
+	case count > float64(p.features):
+		p.cutShort = cmp.Or(p.cutShort, fmt.Sprintf("%q of %v, with %d features,", path, count, p.features))
+	case count != float64(p.features):
+		return false
+	case strings.EqualFold(path, "numberMatched"), strings.EqualFold(path, "totalFeatures"):
+		p.matched = true
 	}
+	return true
 }
 
-// isLabel reports whether the fact is text or a number, and every name on the way to it is known.
-func (f fact) isLabel() bool {
-	unknown := func(name string) bool {
-		return !slices.Contains(descriptive, strings.ToLower(name)) && !labels.MatchString(wordsOf(name))
+func (p *page) addFlag(path string, value jsontext.Value) bool {
+	if typed(value) == "true" {
+		p.cutShort = cmp.Or(p.cutShort, strconv.Quote(path))
+		return true
 	}
-	return (f.value.Kind() == '"' || f.value.Kind() == '0') && !slices.ContainsFunc(f.names, unknown)
+	return typed(value) == "false"
 }
 
-var years = regexp.MustCompile(`\b(1[5-9]|20)\d\d\b`)
+// harmlessRelations are those of links that lead to no other page. So are all that begin with ogcRelations.
+var harmlessRelations = strings.Fields(`self alternate canonical collection root parent up item describedby license enclosure profile
+	type about via service-desc service-doc`)
 
-// isWords reports whether the fact is plain text with no numbers but dates, as no flag, count or link is.
-func (f fact) isWords() bool {
-	text := typed(f.value)
-	if f.value.Kind() != '"' || text == "true" || text == "false" || years.FindString(text) == text {
+const ogcRelations = "http://www.opengis.net/def/rel/"
+
+func (p *page) addLinks(path string, value jsontext.Value) bool {
+	var links []struct {
+		Rel  string `json:"rel"`
+		Href string `json:"href"`
+	}
+	if json.Unmarshal(value, &links, lenient) != nil {
 		return false
 	}
-	return isPlainText(text) && !strings.ContainsAny(years.ReplaceAllString(date.ReplaceAllString(text, ""), ""), "0123456789/")
+	for _, link := range links {
+		switch rel := strings.ToLower(link.Rel); {
+		case rel == "next", rel == "prev", rel == "previous":
+			p.toOtherPage = cmp.Or(p.toOtherPage, path)
+		case rel == "first", rel == "last":
+			p.toEnd = cmp.Or(p.toEnd, path)
+		case rel == "self" && skipsFeatures(link.Href):
+			p.cutShort = cmp.Or(p.cutShort, fmt.Sprintf("own link in %q, which has an offset,", path))
+		case !slices.Contains(harmlessRelations, rel) && !strings.HasPrefix(rel, ogcRelations):
+			p.toUnknown = cmp.Or(p.toUnknown, path)
+		}
+	}
+	return true
+}
+
+func skipsFeatures(href string) bool {
+	_, text, _ := strings.Cut(href, "?")
+	query, _ := url.ParseQuery(strings.ToLower(text)) // It keeps the pairs that are well formed.
+	skipped, _ := strconv.Atoi(cmp.Or(query.Get("offset"), query.Get("startindex")))
+	return skipped > 0
+}
+
+// check refuses a collection that says that it is not whole, whatever its uploader ignores. Otherwise it returns the name of
+// a member that leaves that in doubt, if there is one.
+//
+// Some servers link to a next page that is empty, and some count only the page as matched. A border that lacks a page
+// confirms too few, but zones that lack one clear too many. So a total outweighs such a link only in a border.
+func (p *page) check(zones bool) (doubtful string, _ error) {
+	sign := p.cutShort
+	if sign == "" && p.toOtherPage != "" && !p.matched {
+		sign = fmt.Sprintf("link to another page in %q", p.toOtherPage)
+	}
+	switch {
+	case sign != "":
+		return "", fmt.Errorf("the file is only part of a download, as its %s shows: fetch the rest, as ogr2ogr does from the server's URL, "+
+			"or ask for fewer features. If it is whole, remove that member", sign)
+	case !p.matched:
+		return cmp.Or(p.toUnknown, p.toEnd), nil
+	case zones:
+		return cmp.Or(p.toOtherPage, p.toUnknown), nil
+	}
+	return "", nil
 }

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -8,10 +9,10 @@ import (
 )
 
 // readAsBoth returns the errors for a collection of one feature and those members, as a border and as zones.
-func readAsBoth(members string) (border, zones error) {
-	file := "{" + members + "," + collectionOf(school(polygonOf(square)))[1:]
-	_, border = Parse([]byte(file), Options{})
-	_, zones = parseZones(file)
+func readAsBoth(members string, ignored ...string) (border, zones error) {
+	file := []byte("{" + members + "," + collectionOf(school(polygonOf(square)))[1:])
+	_, border = Parse(file, Options{IgnoreMembers: ignored})
+	_, zones = ParseZones(file, Options{IgnoreMembers: ignored, NameBy: "name"})
 	return border, zones
 }
 
@@ -34,12 +35,50 @@ func TestAPageIsRefusedWhereverAndHoweverItSaysSo(t *testing.T) {
 	assert.ErrorContains(t, err, "only part of a download")
 }
 
-func TestOnlyABorderMayHaveUnknownWords(t *testing.T) {
-	for _, members := range []string{`"aviso":"resultado parcial"`, `"metadata":{"stand":"May 2020"}`, `"total":1,"page":1,"per_page":50`,
-		`"numberMatched":1,"links":[{"rel":"next"}]`, `"numberMatched":1,"links":[{"rel":"siguiente"}]`} {
+func TestAnUnknownMemberIsRefusedByItsNameUntilThatIsIgnored(t *testing.T) {
+	for members, names := range map[string][]string{
+		`"aviso":"resultado parcial"`:                    {"aviso"},
+		`"query":"Denver","limit":5`:                     {"limit"},
+		`"total":1,"page":1,"per_page":50`:               {"total", "page", "per_page"},
+		`"metadata":{"pages":{"total":1},"title":"All"}`: {"metadata.pages"},
+		`"properties":{"stand":"May 2020"}`:              {"properties.stand"},
+		`"name":{"partial":true}`:                        {"name"},
+		`"description":["a",true]`:                       {"description"},
+		`"numberMatched":0`:                              {"numberMatched"},
+		`"exceededTransferLimit":1`:                      {"exceededTransferLimit"},
+		`"links":[{"rel":"siguiente"}]`:                  {"links"},
+		`"links":["https://example.org/2"]`:              {"links"},
+	} {
+		border, zones := readAsBoth(members, append([]string{"other", names[0][:3]}, names[1:]...)...)
+		assert.ErrorContains(t, border, `has the member "`+names[0]+`", which`, members)
+		assert.Equal(t, border, zones)
+		border, _ = readAsBoth(members)
+		for _, name := range names {
+			assert.ErrorContains(t, border, `"`+name+`"`, "one refusal names them all")
+		}
+		assert.NoError(t, errors.Join(readAsBoth(members, names...)), members)
+	}
+	assert.NoError(t, errors.Join(readAsBoth(`"metadata":{"a":1,"b":true}`, "metadata")))
+}
+
+func TestNoIgnoredMemberLetsAPageThroughThatSaysSo(t *testing.T) {
+	for _, members := range []string{
+		`"numberMatched":2`, `"totalFeatures":2`, `"exceededTransferLimit":true`, `"properties":{"exceededTransferLimit":true}`,
+		`"links":[{"rel":"next"}]`, `"links":[{"rel":"prev"}]`, `"links":[{"rel":"self","href":"https://example.org/items?limit=1&offset=1"}]`,
+		`"numberMatched":1,"links":[{"rel":"self","href":"https://example.org/wfs?STARTINDEX=10"}]`,
+	} {
+		border, zones := readAsBoth(members, "numberMatched", "totalFeatures", "exceededTransferLimit", "properties", "links")
+		assert.ErrorContains(t, border, "the file is only part of a download, as", members)
+		assert.ErrorContains(t, zones, "the file is only part of a download, as", members)
+	}
+}
+
+func TestATotalOutweighsALinkOnlyInABorder(t *testing.T) {
+	for _, members := range []string{`"numberMatched":1,"links":[{"rel":"next"}]`, `"numberMatched":1,"links":[{"rel":"siguiente"}]`} {
 		border, zones := readAsBoth(members)
 		assert.NoError(t, border, members)
 		assert.ErrorContains(t, zones, "only part of a download", members)
+		assert.NoError(t, errors.Join(readAsBoth(members, "links")), members)
 	}
 }
 
@@ -48,6 +87,8 @@ func TestWhatServersSayOfAWholeAnswerIsUnderstood(t *testing.T) {
 		"GDAL":      `"name":"zones","crs":{"type":"name","properties":{"name":"urn:ogc:def:crs:OGC:1.3:CRS84"}},"xy_coordinate_resolution":1e-7,"bbox":[0,0,10,10]`,
 		"GeoServer": `"totalFeatures":1,"numberMatched":1,"numberReturned":1,"timeStamp":"2020-01-02T03:04:05.678Z"`,
 		"OGC API":   `"numberMatched":1,"links":[{"rel":"self","type":"application/geo+json","title":"This","href":"https://example.com/?f=json","hreflang":"en"}]`,
+		"ldproxy":   `"numberReturned":1,"links":[{"rel":"self","href":"https://example.com/items?offset=0"},{"rel":"http://www.opengis.net/def/rel/ogc/1.0/schema"}]`,
+		"QGIS":      `"numberMatched":1,"links":[{"rel":"first"},{"rel":"last"}]`,
 		"ArcGIS":    `"properties":{"exceededTransferLimit":false}`,
 		"Overpass":  `"generator":"overpass-turbo","copyright":"ODbL","timestamp":"2020-01-02T03:04:05Z"`,
 		"Nominatim": `"geocoding":{"version":"0.1.0","attribution":"OSM","licence":"ODbL","query":"Denver"}`,
@@ -58,17 +99,11 @@ func TestWhatServersSayOfAWholeAnswerIsUnderstood(t *testing.T) {
 		"JSON-FG":   `"geometryDimension":2,"hasZ":false`,
 		"Google":    `"id":"projects/x/assets/z","properties":{"system:asset_size":18342}`,
 		"uMap 3":    `"rank":0,"properties":{"displayOnLoad":true,"browsable":true,"inCaption":true}`,
-		"a script":  `"metadata":{"source_url":"https://example.com/2020","fetched_at":"2020-01-02T03:04:05Z","datum":"WGS84","fips":"08","zoom":8}`,
+		"a script":  `"metadata":{"source_url":"https://example.com/2020","created":"2020-01-02T03:04:05Z","fips":"08","zoom":8}`,
 		"JSON:API":  `"links":{"self":"https://example.com/","next":null},"properties":[]`,
 	} {
 		border, zones := readAsBoth(members)
 		assert.NoError(t, border, server)
 		assert.NoError(t, zones, server)
 	}
-}
-
-func TestTheValuesBesideTheFeaturesAreLimited(t *testing.T) {
-	file := `{"type":"FeatureCollection","keywords":[` + strings.Repeat(`"",`, maxFacts) + `""]}`
-	_, err := Parse([]byte(file), Options{})
-	assert.ErrorContains(t, err, "values beside its features")
 }

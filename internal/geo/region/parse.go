@@ -19,6 +19,8 @@ type Options struct {
 	Layer string
 	// NameBy is set only for a file of zones. It is the property that names them.
 	NameBy string
+	// IgnoreMembers names the members and properties that the uploader knows to be harmless. See members.go.
+	IgnoreMembers []string
 }
 
 // Parse reads a boundary file as the union of its polygons. Its errors are for
@@ -28,11 +30,16 @@ func Parse(data []byte, options Options) (*Region, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newReading(doubtIsOutside).area(features, options)
+	return newReading(doubtIsOutside, options).area(features, options)
 }
 
+const maxIgnored = 64
+
 func readChosen(data []byte, options Options) ([]feature, error) {
-	features, err := readFile(data)
+	if len(options.IgnoreMembers) > maxIgnored {
+		return nil, fmt.Errorf("at most %d members can be ignored", maxIgnored)
+	}
+	features, err := readFile(data, options.memberRules())
 	if err != nil {
 		return nil, err
 	}
@@ -43,11 +50,14 @@ func readChosen(data []byte, options Options) ([]feature, error) {
 // must know across all of them.
 type reading struct {
 	doubt doubtRule
+	rules memberRules
 	// layers are those that have given a polygon.
 	layers map[string]bool
 }
 
-func newReading(doubt doubtRule) *reading { return &reading{doubt: doubt, layers: map[string]bool{}} }
+func newReading(doubt doubtRule, options Options) *reading {
+	return &reading{doubt: doubt, rules: options.memberRules(), layers: map[string]bool{}}
+}
 
 func (in *reading) area(features []feature, options Options) (*Region, error) {
 	file, err := in.collect(features)

@@ -22,7 +22,7 @@ type transform struct {
 }
 
 // readTopology returns the features of a TopoJSON file. Each of its named objects is a layer.
-func readTopology(top *object) (features []feature, err error) {
+func readTopology(top *object, rules memberRules) (features []feature, err error) {
 	if bytes.Count(top.Arcs, []byte("[")) > maxArcPoints {
 		return nil, errTooLarge
 	}
@@ -47,7 +47,7 @@ func readTopology(top *object) (features []feature, err error) {
 		}
 	}
 	for _, layer := range slices.Sorted(maps.Keys(top.Objects)) {
-		found, err := top.Objects[layer].readLayer(layer, arcs)
+		found, err := top.Objects[layer].readLayer(layer, arcs, rules)
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +57,7 @@ func readTopology(top *object) (features []feature, err error) {
 }
 
 // readLayer returns the features of one of a topology's named objects, which may be nil.
-func (o *object) readLayer(layer string, arcs [][]position) (features []feature, err error) {
+func (o *object) readLayer(layer string, arcs [][]position, rules memberRules) (features []feature, err error) {
 	if err := checkLayerName(layer); err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (o *object) readLayer(layer string, arcs [][]position) (features []feature,
 	members := []*object{o}
 	if o != nil && o.Type == "GeometryCollection" {
 		members = o.Geometries
-		if err := cmp.Or(o.checkCRS(), o.checkMembers()); err != nil {
+		if err := cmp.Or(o.checkCRS(), o.checkMembers(rules)); err != nil {
 			refusal = unreadable{fmt.Errorf("the layer %.80q: %w", layer, err)}
 			features = append(features, feature{layer: layer, geometry: refusal}) // It may have no other.
 		}
@@ -74,14 +74,14 @@ func (o *object) readLayer(layer string, arcs [][]position) (features []feature,
 		if member == nil {
 			continue
 		}
-		f, err := member.feature(i + 1)
+		f, err := member.feature(i+1, rules)
 		if err != nil {
 			return nil, err
 		}
 		f.layer, f.geometry = layer, topoGeometry{member, arcs}
 		if refusal != nil {
 			f.geometry = refusal
-		} else if member.Type == "" && len(member.Arcs) <= len("null") && member.checkMembers() == nil {
+		} else if member.Type == "" && len(member.Arcs) <= len("null") && member.checkMembers(rules) == nil {
 			f.geometry = topoGeometry{} // Simplifying leaves this of a polygon that is too small.
 		}
 		features = append(features, f)

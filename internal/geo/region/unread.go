@@ -7,7 +7,7 @@ import (
 )
 
 // What a reader does not understand may be a hole, or the border that was meant. So it passes over only what its format's
-// list names as a description, or what is plain text, and refuses the rest. These tests of text serve every format.
+// list names as a description, and refuses the rest. It searches even those for a ring. These tests of text serve every format.
 
 // ringLike finds a ring in a description: by the name of its list, as three positions in a row, which may be
 // objects or have points of the compass, or as WKT. Two positions are a bounding box.

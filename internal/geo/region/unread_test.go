@@ -1,7 +1,6 @@
 package region
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -44,16 +43,18 @@ func TestOnlyAHarmlessMemberIsPassedOver(t *testing.T) {
 		}
 	}
 	for _, value := range []string{
-		`[4,4,6,4,6,6]`, `"4,4 6,4 6,6"`, `"M4 4L6 4L6 6Z"`, `{"xs":[4,6,6],"ys":[4,4,6]}`, `[{"e":4,"n":4},{"e":6,"n":4},{"e":6,"n":6}]`, `[[1]]`,
+		`true`, `7`, `"words"`, `[4,4,6,4,6,6]`, `"4,4 6,4 6,6"`, `"M4 4L6 4L6 6Z"`, `{"xs":[4,6,6],"ys":[4,4,6]}`, `[{"e":4,"n":4},{"e":6,"n":4},{"e":6,"n":6}]`, `[[1]]`,
 		`"_glW_glW?_seK_seK?"`, `"0103000000010000000400000000000000000010400000"`, `{"centre":[5,5],"km":9}`,
 	} {
 		for _, file := range places(`"cut":` + value) {
 			_, err := Parse([]byte(file), Options{})
 			assert.ErrorContains(t, err, `member "cut"`, file)
+			_, err = Parse([]byte(file), Options{IgnoreMembers: []string{"cut"}})
+			assert.NoError(t, err, file)
 		}
 	}
 	for _, member := range []string{
-		`"OBJECTID":7`, `"visible":true`, `"extra":[]`, `"owner":"Land Registry (2020)"`, `"updated":"2020-01-02T03:04:05.678+01:00"`,
+		`"OBJECTID":7`, `"extra":[]`, `"owner":"Land Registry (2020)"`, `"updated":"2020-01-02T03:04:05.678+01:00"`,
 		`"licence":"https://example.org/?a=1"`, `"links":[{"rel":"self","href":"x"}]`, `"geometry_name":"the_geom"`,
 		`"_umap_options":{"name":"Layer 1"}`, `"columns":{"NAME":"String"}`, `"@id":"https://example.org/a#b"`, `"author":"gis@example.org"`, `"keywords":["state"]`,
 	} {
@@ -78,8 +79,7 @@ func TestADownloadThatSaysItIsCutShortIsRefused(t *testing.T) {
 		assert.ErrorContains(t, err, "only part of a download", members)
 	}
 	for _, members := range []string{`"exceededTransferLimit":false`, `"totalFeatures":"unknown"`, `"numberMatched":1,"links":[{"rel":"next"}]`,
-		`"count":1,"next":null,"previous":null`, `"context":{"matched":1}`,
-		`"total_count":1,"total_pages":1,"has_more":false`, `"total_area":900,"county":31,"country":840`, `"metadata":{"count":1,"status":200}`} {
+		`"count":1,"next":null,"previous":null`, `"context":{"matched":1}`, `"metadata":{"count":1,"status":200}`} {
 		mustParse(t, answer(members))
 	}
 }
@@ -173,23 +173,27 @@ func TestATableAmongThePropertiesIsNoRing(t *testing.T) {
 }
 
 func TestARingInANotationOfItsOwnIsRefused(t *testing.T) {
-	with := func(value string) string { return `{"metadata":{"cut":` + value + `},` + polygonOf(square)[1:] }
 	for _, ring := range []string{`[4,4,6,4,6,6,4,4]`, `"-4.5/4|6/4|6/6|-4.5/4"`, `"M4 4L6 4L6 6L4 4"`} {
-		_, err := Parse([]byte(with(ring)), Options{})
-		assert.ErrorContains(t, err, `member "metadata"`, ring)
+		_, err := Parse([]byte(`{"description":`+ring+`,`+polygonOf(square)[1:]), Options{})
+		assert.ErrorContains(t, err, `member "description"`, ring)
 	}
 	for _, other := range []string{`[1,2,3,4,5,6,7,8]`, `[0,0,0,0,0,0,0,0]`, `12345678123412`} {
-		mustParse(t, with(other))
+		mustParse(t, `{"description":`+other+`,`+polygonOf(square)[1:])
 	}
+	_, err := Parse([]byte(`{"metadata":{"cut":"M4 4L6 4L6 6"},`+polygonOf(square)[1:]), Options{})
+	assert.ErrorContains(t, err, `member "metadata.cut"`, "an open ring is found only by its unknown name")
 }
 
-func TestAPageThatSaysSoInAnotherLanguageIsRefused(t *testing.T) {
-	page := func(n int) string {
-		return `{"hay_mas":true,` + collectionOf(slices.Repeat([]string{featureOf(`{}`, polygonOf(square))}, n)...)[1:]
+func TestAPropertyThatOnlyLooksLikeARingCanBeIgnored(t *testing.T) {
+	const townships = `{"townships":"1N 68W, 2N 68W, 2N 69W"}`
+	for _, file := range [][]byte{
+		[]byte(featureOf(townships, polygonOf(square))),
+		zipOf(t, "a.geojson", featureOf(townships, polygonOf(square))),
+		[]byte(`{"type":"Topology","arcs":[` + square + `],"objects":{"a":{"type":"Polygon","arcs":[[0]],"properties":` + townships + `}}}`),
+	} {
+		_, err := Parse(file, Options{})
+		assert.ErrorContains(t, err, `"townships"`)
+		_, err = Parse(file, Options{IgnoreMembers: []string{"townships"}})
+		assert.NoError(t, err)
 	}
-	for _, n := range []int{1, 10} {
-		_, err := Parse([]byte(page(n)), Options{})
-		assert.ErrorContains(t, err, "only part of a download: if it is whole, remove that member")
-	}
-	mustParse(t, strings.Replace(page(50), `"hay_mas":true`, `"vintage":2020`, 1))
 }

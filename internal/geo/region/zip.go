@@ -14,6 +14,7 @@ import (
 type archive struct {
 	members map[string][]*zip.File // by name in lower case
 	left    int
+	rules   memberRules
 }
 
 func (a *archive) read(member *zip.File) ([]byte, error) {
@@ -50,12 +51,12 @@ func isReadInZips(member *zip.File) bool {
 
 // readZip reads every boundary file of a zip, each as a layer. Any other member that is not known to be harmless is a layer
 // too, which cannot be read, since it may be the border that was meant. A KMZ file is a zip.
-func readZip(data []byte) ([]feature, error) {
+func readZip(data []byte, rules memberRules) ([]feature, error) {
 	files, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return nil, fmt.Errorf("the file cannot be unpacked: %w", err)
 	}
-	a := archive{members: map[string][]*zip.File{}, left: MaxBytes}
+	a := archive{members: map[string][]*zip.File{}, left: MaxBytes, rules: rules}
 	var layers []*zip.File
 	readable := 0
 	for _, member := range files.File {
@@ -132,7 +133,7 @@ func (a *archive) readLayer(member *zip.File, alone bool) ([]feature, error) {
 	if strings.EqualFold(path.Ext(member.Name), ".shp") {
 		return readShapefile(a, data, stemOf(member.Name))
 	}
-	features, err := readPlain(data)
+	features, err := readPlain(data, a.rules)
 	switch {
 	case alone || !errors.Is(err, errUntyped):
 		return features, err

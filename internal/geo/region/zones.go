@@ -40,7 +40,7 @@ func ParseZones(data []byte, options Options) (*Zones, error) {
 		return nil, err
 	}
 	z := &Zones{names: slices.Sorted(maps.Keys(byName))}
-	in, points := newReading(doubtIsInside), 0
+	in, points := newReading(doubtIsInside, options), 0
 	for _, name := range z.names {
 		area, err := in.area(byName[name], Options{})
 		if err != nil {
@@ -61,8 +61,6 @@ func groupByName(features []feature, property string) (map[string][]feature, err
 		switch name := f.properties[property]; {
 		case f.wholeLayer:
 			return nil, f.geometry.addTo(new(contents), f.label())
-		case f.ifZone != nil:
-			return nil, f.ifZone
 		case name == "", f.ambiguous[property]:
 			return nil, fmt.Errorf("%s needs one value of the property %.80q to name its zone: choose another with --name-by", f.label(), property)
 		case len(name) > api.MaxZoneNameBytes, !utf8.ValidString(name):

@@ -152,11 +152,11 @@ func (s *service) withdrawRegion(r *web.Request) (any, error) {
 
 func (s *service) parseUpload(r *web.Request) (*upload.Parsed, error) {
 	// A misspelt "where" would join every feature of the file into one region.
-	query, err := r.QueryWithList([]string{"where"}, "layer", "centre")
+	query, err := r.QueryWithList([]string{"where", "ignore_member"}, "layer", "centre")
 	if err != nil {
 		return nil, err
 	}
-	options := region.Options{Where: query["where"], Layer: query.Get("layer")}
+	options := region.Options{Where: query["where"], Layer: query.Get("layer"), IgnoreMembers: query["ignore_member"]}
 	if query.Has("centre") {
 		centre, err := geo.ParsePoint(query.Get("centre"))
 		if err != nil {
