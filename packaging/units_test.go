@@ -13,3 +13,10 @@ func TestAUnitServesMetricsWhateverOptionsHas(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `(?m)^ExecStart=.* --listen-ops=\S+ \$OPTIONS$`, string(unit))
 }
+
+// A verifier would get no clean note from a watcher of 0.7.0 that had run on through the upgrade.
+func TestTheHostsWatcherRestartsWithTheVerifier(t *testing.T) {
+	unit, err := os.ReadFile("systemd/regioncheck-inspect-host.service")
+	require.NoError(t, err)
+	require.Regexp(t, `(?m)^PartOf=regioncheck-verifier.service$`, string(unit))
+}

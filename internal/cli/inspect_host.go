@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,10 +12,11 @@ import (
 func inspectHostCommand() *cobra.Command {
 	var watch bool
 	cmd := &cobra.Command{
-		Use:     "inspect-host",
-		Short:   "As root, tell this host's verifiers whether they can trust packet stamps",
+		Use:   "inspect-host",
+		Short: "As root, tell this host's verifiers whether they can trust packet stamps",
+		Long: `Look for IPsec, nfqueue and eBPF programs on tcx, which can make a packet's stamp too early. Only root can see them.
+A verifier uses stamps over UDP only for three seconds after a look that found none, so keep this running with --watch.`,
 		Example: "  regioncheck inspect-host --watch",
-		Hidden:  true,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			said := ""
@@ -29,7 +29,7 @@ func inspectHostCommand() *cobra.Command {
 					fmt.Fprintf(cmd.OutOrStdout(), "This host has %s, so its verifiers use no stamps over UDP.\n", found)
 				}
 				said = found
-				if !watch || sleep.For(cmd.Context(), time.Second) != nil {
+				if !watch || sleep.For(cmd.Context(), stamp.InspectEvery) != nil {
 					return nil //nolint:nilerr // A signal is how a watch ends.
 				}
 			}

@@ -82,6 +82,7 @@ func verifierCommand() *cobra.Command {
 	})
 	command.Flags().StringArrayVar(&config.OtherCells, "other-cell", nil, "its credentials `folder` in another cell that it serves; may be repeated; needs --listen")
 	command.Flags().StringVar(&config.ListenWebSocket, "listen-websocket", "", "address for browsers; default: the port of its enrolled URL")
+	command.Flags().BoolVar(&config.VouchForHost, "vouch-for-host", false, "use packet stamps without inspect-host, on your word that this host has no IPsec, nfqueue or eBPF on tcx")
 	addPublicCertificateFlags(command, config)
 	return command
 }

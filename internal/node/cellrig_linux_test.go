@@ -141,8 +141,8 @@ type smallMachine struct {
 	costs costModel
 }
 
-func (m smallMachine) Listen(address string, devices, dealBy int) (*stamp.Port, error) {
-	port, err := m.Machine.Listen(address, devices, dealBy)
+func (m smallMachine) Listen(address string, devices, dealBy int, host stamp.Host) (*stamp.Port, error) {
+	port, err := m.Machine.Listen(address, devices, dealBy, host)
 	if err == nil {
 		port.Devices[0] = slowDevice{port.Devices[0], m.costs}
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	Listen          string
 	ListenNodes     string
 	ListenWebSocket string
+	// VouchForHost is as stamp.Host.Vouched.
+	VouchForHost bool
 	// ListenOps, if set, serves metrics and health.
 	ListenOps string
 	// SourceIP, if set, is where its connections come from.

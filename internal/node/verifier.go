@@ -21,6 +21,7 @@ import (
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/verifier"
+	"regioncheck/internal/verifier/stamp"
 )
 
 const (
@@ -60,6 +61,7 @@ func (n *node) openVerifier(slowdown float64) (*verifier.Verifier, error) {
 	}
 	return verifier.New(verifier.Config{
 		UDP: n.Listen, WebSocket: n.ListenWebSocket, TLS: secure, SourceIP: n.SourceIP, Slowdown: slowdown, Log: n.Log, Metrics: n.metrics,
+		Host: stamp.Host{Vouched: n.VouchForHost},
 	})
 }
 

@@ -37,7 +37,7 @@ func (v *Verifier) Join(name string, key ed25519.PrivateKey) (*Cell, error) {
 func (c *Cell) Status() beat.Status {
 	s := c.verifier.engine.status(c.account)
 	c.verifier.checkTick(&s)
-	c.verifier.logStamps(s.Unstamped)
+	s.Unstamped = c.verifier.stamps.update(s.Unstamped, c.verifier.cfg.Log)
 	return s
 }
 

@@ -48,7 +48,7 @@ type visitor struct {
 
 func newCrowd(tb testing.TB, seed uint64, verifier childState) *crowd {
 	tb.Helper()
-	port, err := stamp.Listen("127.0.0.1:0", 1, 0)
+	port, err := stamp.Listen("127.0.0.1:0", 1, 0, stamp.Host{})
 	require.NoError(tb, err)
 	tb.Cleanup(func() { port.Close() })
 	c := &crowd{

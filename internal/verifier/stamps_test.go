@@ -1,9 +1,11 @@
 package verifier
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -38,6 +40,22 @@ func TestMissingStampsAreToldOf(t *testing.T) {
 		r.NoReceiveStamps, r.Stamped = false, nil
 		assert.False(t, unstamped(), missing)
 	}
+}
+
+func TestAHostInDoubtIsToldOfBeforeAnyRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, log := newRig(t), new(strings.Builder)
+		v := &Verifier{engine: r.engine, ticks: steps(1), cfg: Config{Log: slog.New(slog.NewTextHandler(log, nil))}}
+		doubt := errors.New("nobody has looked")
+		v.stamps.doubtHost = func() error { return doubt }
+		cell := &Cell{verifier: v, account: r.account}
+		assert.True(t, cell.Status().Unstamped)
+		assert.Contains(t, log.String(), "nobody has looked")
+
+		doubt = nil
+		time.Sleep(stamp.InspectEvery)
+		assert.False(t, cell.Status().Unstamped)
+	})
 }
 
 func TestBrowsersThatLoseTheirStampsToARefusedFilterAreToldOf(t *testing.T) {

@@ -37,6 +37,8 @@ type Config struct {
 	Slowdown float64
 	// Cores is how many it serves on. It defaults to GOMAXPROCS.
 	Cores int
+	// Host is what the operator says of the machine.
+	Host stamp.Host
 	// Log defaults to slog.Default, and Metrics to none.
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
@@ -50,8 +52,7 @@ type Verifier struct {
 	alarm    stamp.Timer // for the engine's ticks
 	port     *stamp.Port
 	browsers *browsers // or nil
-	// unstamped is what the log last said of the kernel's stamps.
-	unstamped atomic.Bool
+	stamps   stampReport
 	// coarse says that the clock last moved in coarse steps, and coarseUntil is when it was last seen to.
 	coarse      atomic.Bool
 	coarseUntil atomic.Int64
@@ -75,6 +76,7 @@ func New(cfg Config) (*Verifier, error) {
 	if ip := v.port.Addr.Addr(); !cfg.SourceIP.IsValid() && !ip.IsUnspecified() {
 		v.cfg.SourceIP = ip
 	}
+	v.stamps.doubtHost = v.port.Doubt
 	v.engine = newEngine(cfg.Slowdown, len(v.port.Devices), stamp.Default.Clock(), v.alarm.Set)
 	v.engine.checkTick = v.checkTick
 	v.engine.unfiltered = v.browsers != nil && stamp.RefusesStreamFilters()
@@ -89,7 +91,7 @@ func New(cfg Config) (*Verifier, error) {
 }
 
 func (v *Verifier) listen() (err error) {
-	if v.port, err = stamp.Default.Listen(v.cfg.UDP, min(v.cfg.Cores, mostWorkers), dealBy); err != nil {
+	if v.port, err = stamp.Default.Listen(v.cfg.UDP, min(v.cfg.Cores, mostWorkers), dealBy, v.cfg.Host); err != nil {
 		return err
 	}
 	if err := stamp.CheckTick(v.ticks); err != nil {
@@ -112,19 +114,6 @@ func (v *Verifier) WebSocketAddr() netip.AddrPort {
 		return netip.AddrPort{}
 	}
 	return v.browsers.addr()
-}
-
-// logStamps says when the kernel's stamps have gone missing, and when they are back.
-func (v *Verifier) logStamps(missing bool) {
-	switch {
-	case v.unstamped.Swap(missing) == missing:
-	case missing:
-		v.cfg.Log.Warn("packets have no kernel stamps that can be used, so round trips are longer and fewer honest provers are confirmed",
-			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, packets that come through a tunnel or a bridge, "+
-				"an ingress or clsact qdisc, IPv6 segment routing, IPsec, nfqueue, an eBPF program on tcx, or a full receive buffer")
-	default:
-		v.cfg.Log.Info("packets have kernel stamps again")
-	}
 }
 
 // checkTick withdraws the verifier while its clock moves in coarse steps, and voids what it has measured, as a stall does. The

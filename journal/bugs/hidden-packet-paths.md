@@ -8,7 +8,7 @@
 
 **Fix.** With an ingress or clsact qdisc, or `seg6_enabled`, the verifier reads the clock. IPsec policy and eBPF without a qdisc need privileges to see, as nfqueue does.
 So a unit of its own runs `inspect-host --watch` as root, which looks every second, and keeps a file in `/run` while it finds one or cannot tell. The verifier looks for that file, and at `seg6_enabled`, four times a second.
-The first fix looked only before each start, and took a failed look for a clean host.
+The first fix looked only before each start, and took a failed look for a clean host. The second took a missing file for one: [a clean note](../clean-hosts.md) has superseded that.
 
 **Cost.** Discs on such hosts are about a quarter larger.
 

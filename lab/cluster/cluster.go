@@ -66,10 +66,14 @@ func New(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{config: config, addresses: addresses, cuts: cuts{}}
+	vouching := vouchingFlags(config.Program)
 	for _, n := range config.Layout {
 		if config.Host == "" || n.Host == config.Host {
 			m := &member{Node: n, dir: filepath.Join(config.Dir, n.Name), logPath: filepath.Join(config.Logs, n.Name+".log")}
 			m.argv = append([]string{config.Program}, m.arguments(&config)...)
+			if m.Role == scenario.Verifier {
+				m.argv = append(m.argv, vouching...)
+			}
 			c.members = append(c.members, m)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,11 +19,8 @@ import (
 // newCluster returns a cluster of two verifiers, a coordinator and a replica, whose program only sleeps.
 func newCluster(t *testing.T, config Config, cuts ...scenario.Role) *Cluster {
 	t.Helper()
-	config.Dir, config.Layout = t.TempDir(), NewLayout([]world.Verifier{{ID: "den-1"}, {ID: "slc-1"}}, 1, 1)
+	config.Dir, config.Layout = t.TempDir(), claimedLayout(t)
 	config.Logs = config.Dir
-	block, err := ClaimBlock(config.Layout)
-	require.NoError(t, err)
-	t.Cleanup(block.Release)
 	for _, role := range cuts {
 		config.Layout.AllowCuts(role)
 	}
@@ -34,6 +32,15 @@ func newCluster(t *testing.T, config Config, cuts ...scenario.Role) *Cluster {
 		require.NoError(t, m.start())
 	}
 	return c
+}
+
+func claimedLayout(t *testing.T) Layout {
+	t.Helper()
+	layout := NewLayout([]world.Verifier{{ID: "den-1"}, {ID: "slc-1"}}, 1, 1)
+	block, err := ClaimBlock(layout)
+	require.NoError(t, err)
+	t.Cleanup(block.Release)
+	return layout
 }
 
 // status returns a field of the node's /proc status, or "gone".
@@ -117,5 +124,17 @@ func TestASlowDiskHoldsUpEachSync(t *testing.T) {
 		<-p.ended
 		assert.True(t, p.cmd.ProcessState.Success())
 		assert.GreaterOrEqual(t, time.Since(began), time.Duration(slow)*2*slowSync)
+	}
+}
+
+func TestTheLabVouchesForItsHostIfTheProgramCanBeTold(t *testing.T) {
+	for help, vouches := range map[string]bool{"--listen --vouch-for-host": true, "--listen": false} {
+		program := filepath.Join(t.TempDir(), "regioncheck")
+		require.NoError(t, os.WriteFile(program, []byte("#!/bin/sh\necho '"+help+"'\n"), 0o700))
+		c, err := New(Config{Program: program, Logs: t.TempDir(), Layout: claimedLayout(t)})
+		require.NoError(t, err)
+		assert.Equal(t, vouches, slices.Contains(c.member("den-1").argv, "--vouch-for-host"))
+		assert.NotContains(t, c.member("replica-1").argv, "--vouch-for-host")
+		require.NoError(t, c.Stop())
 	}
 }

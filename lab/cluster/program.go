@@ -25,6 +25,17 @@ func FindProgram() (string, error) {
 	return program, nil
 }
 
+// vouchingFlags let a verifier use packet stamps although the lab has no root to inspect the host with. A program of 0.7.0 has
+// no such flag, and needs none. One that cannot be run fails when its nodes are started.
+func vouchingFlags(program string) []string {
+	const flag = "--vouch-for-host"
+	help, _ := runProgram(context.Background(), program, nil, "verifier", "--help")
+	if !bytes.Contains(help, []byte(flag)) {
+		return nil
+	}
+	return []string{flag}
+}
+
 // runProgram runs one command of regioncheck, and returns what it printed. The user's settings for other clusters are left out.
 func runProgram(ctx context.Context, program string, input []byte, args ...string) ([]byte, error) {
 	var complaint bytes.Buffer

@@ -51,7 +51,7 @@ func everywhere(listen netip.AddrPort) string { return fmt.Sprint(":", listen.Po
 func start(t *testing.T, listen netip.AddrPort) *verifier.Cell {
 	t.Helper()
 	_, key, _ := ed25519.GenerateKey(nil)
-	v, err := verifier.New(verifier.Config{UDP: everywhere(listen)})
+	v, err := verifier.New(verifier.Config{UDP: everywhere(listen), Host: stamp.Host{Vouched: os.Getenv("VOUCHED") != "no"}})
 	require.NoError(t, err)
 	go func() { _ = v.Run(t.Context()) }()
 	change(t)
@@ -195,7 +195,7 @@ func TestNoStreamIsStampedBeforeItsLastByteWasSent(t *testing.T) {
 	listeners, err := stamp.ListenStreams(listen.String(), 1)
 	require.NoError(t, err)
 	defer listeners[0].Close()
-	port, err := stamp.Listen(everywhere(listen), 1, 0) // takes the bursts, as a verifier's would
+	port, err := stamp.Listen(everywhere(listen), 1, 0, stamp.Host{}) // takes the bursts, as a verifier's would
 	require.NoError(t, err)
 	defer port.Close()
 	streams := stamp.NewStreams(stamp.SystemClock())

@@ -36,7 +36,7 @@ type device struct {
 }
 
 // newDevice turns on the socket's timestamps and takes it over, closing conn.
-func newDevice(conn *net.UDPConn) (*device, error) {
+func newDevice(conn *net.UDPConn, host Host) (*device, error) {
 	defer conn.Close()
 	local, _ := conn.LocalAddr().(*net.UDPAddr)
 	d := &device{six: local.IP.To4() == nil, wide: local.IP.IsUnspecified(), in: newBatch(0), stamps: newBatch(unix.MSG_ERRQUEUE)}
@@ -64,7 +64,7 @@ func newDevice(conn *net.UDPConn) (*device, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("set up a socket with timestamps: %w", err), d.file.Close())
 	}
-	if d.ingress, err = newIngress(); err != nil {
+	if d.ingress, err = newIngress(host); err != nil {
 		return nil, errors.Join(err, d.file.Close())
 	}
 	if d.waiter, err = newWaiter(fd, func() { d.Stamps() }); err != nil {

@@ -16,7 +16,7 @@ import (
 
 func listenPort(t *testing.T, network string, ip net.IP, devices int) *stamp.Port {
 	t.Helper()
-	port, err := stamp.ListenOn(network, net.JoinHostPort(ip.String(), "0"), devices, 1)
+	port, err := stamp.ListenOn(network, net.JoinHostPort(ip.String(), "0"), devices, 1, stamp.Host{})
 	if err != nil && ip.To4() == nil {
 		t.Skip("no IPv6 here:", err)
 	}
@@ -99,7 +99,7 @@ func TestAnUnreadSendStampDoesNotEndEveryWait(t *testing.T) {
 func TestAPortDealsByTheChosenByte(t *testing.T) {
 	for _, ip := range []net.IP{loopback, net.IPv4zero} {
 		port := listenPort(t, "udp", ip, 3)
-		_, err := stamp.Listen(port.Addr.String(), 3, 1)
+		_, err := stamp.Listen(port.Addr.String(), 3, 1, stamp.Host{})
 		require.ErrorIs(t, err, syscall.EADDRINUSE, "a second verifier must not get a share")
 
 		sender, _ := listen(t, "udp", loopback)

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"io/fs"
 	"os"
-	"syscall"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,68 +14,40 @@ import (
 // hiddenPaths reports whether packets may be joined, unpacked or redirected after they are stamped, with no interface to show
 // it: by tc filters, which include most eBPF programs, or by a joiner. Each can hand a packet to any interface.
 func hiddenPaths() (bool, error) {
-	if found, _ := findJoiner(); found != "" { // Without privileges it finds none.
+	if found, _ := findJoiner(); found != "" { // Without privileges it finds none. Only Host.Doubt rules them out.
 		return true, nil
 	}
 	return hasIngressQdisc()
 }
 
-// unannouncedPaths is hiddenPaths for those that must be polled: IPv6 segment routing, and a joiner that InspectHost has found.
-func unannouncedPaths() bool {
-	if on, _ := os.ReadFile("/proc/sys/net/ipv6/conf/all/seg6_enabled"); len(on) > 0 && !bytes.Equal(on, []byte("0\n")) {
-		return true
+// Doubt returns nil only if the paths that the kernel does not announce are ruled out: IPv6 segment routing, and joiners.
+// It must be polled.
+func (h Host) Doubt() error {
+	switch on, err := os.ReadFile("/proc/sys/net/ipv6/conf/all/seg6_enabled"); {
+	case errors.Is(err, fs.ErrNotExist): // The kernel has no IPv6.
+	case err != nil:
+		return err
+	case !bytes.Equal(on, []byte("0\n")):
+		return errors.New("IPv6 segment routing is on")
 	}
-	_, err := os.Stat(joinerNote)
-	return err == nil
+	if hostNotes.warns() {
+		return errors.New("`regioncheck inspect-host` has found IPsec, nfqueue or an eBPF program on tcx, or could not look for them")
+	}
+	if h.Vouched {
+		return nil
+	}
+	return hostNotes.checkClean()
 }
 
 // hasIngressQdisc reports whether any interface has the queueing discipline that holds filters for arriving packets.
 func hasIngressQdisc() (bool, error) {
 	// These are the size of a struct tcmsg, the place of its parent, and the parent of both "ingress" and "clsact".
 	const tcmsg, parentAt, ingressParent = 20, 12, 0xfffffff1
-	found, err := dumpHas(unix.NETLINK_ROUTE, unix.RTM_GETQDISC, tcmsg, func(qdisc []byte) bool {
-		return len(qdisc) >= tcmsg && binary.NativeEndian.Uint32(qdisc[parentAt:]) == ingressParent
-	})
+	qdiscs, err := dump(unix.NETLINK_ROUTE, unix.RTM_GETQDISC, tcmsg)
 	if errors.Is(err, errDumpRefused) {
 		return !errors.Is(err, unix.EOPNOTSUPP), nil // A kernel without tc does not know the request.
 	}
-	return found, err
-}
-
-var errDumpRefused = errors.New("the kernel refused a netlink dump")
-
-// dumpHas asks for a netlink dump, with a body of so many zeros, and reports whether any of its entries matches.
-func dumpHas(protocol int, kind uint16, body uint32, matches func(entry []byte) bool) (bool, error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, protocol)
-	if err != nil {
-		return false, err
-	}
-	defer unix.Close(fd)
-	header := unix.NlMsghdr{Len: unix.SizeofNlMsghdr + body, Type: kind, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
-	request, _ := binary.Append(nil, binary.NativeEndian, header) // syscall.NetlinkRIB's is too short for this dump
-	if _, err := unix.Write(fd, append(request, make([]byte, body)...)); err != nil {
-		return false, err
-	}
-	for buffer := make([]byte, 64<<10); ; {
-		n, err := unix.Read(fd, buffer)
-		if err != nil {
-			return false, err
-		}
-		messages, err := syscall.ParseNetlinkMessage(buffer[:n])
-		if err != nil {
-			return false, err
-		}
-		for _, m := range messages {
-			switch {
-			case m.Header.Type == unix.NLMSG_DONE:
-				return false, nil
-			case m.Header.Type == unix.NLMSG_ERROR && len(m.Data) >= 4:
-				return false, fmt.Errorf("%w: %w", errDumpRefused, unix.Errno(-binary.NativeEndian.Uint32(m.Data)))
-			case m.Header.Type == unix.NLMSG_ERROR:
-				return false, errDumpRefused
-			case matches(m.Data):
-				return true, nil
-			}
-		}
-	}
+	return slices.ContainsFunc(qdiscs, func(qdisc []byte) bool {
+		return len(qdisc) >= tcmsg && binary.NativeEndian.Uint32(qdisc[parentAt:]) == ingressParent
+	}), err
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,7 +26,8 @@ type ingress struct {
 	direct  map[int32]bool // by index, or nil if they must be listed again
 	discard func(fd uintptr)
 
-	// unannounced is what unannouncedPaths said when it was last polled.
+	host Host
+	// unannounced says that the host was in doubt when it was last polled.
 	unannounced bool
 	polled      time.Time
 }
@@ -35,12 +35,12 @@ type ingress struct {
 // pollEvery is how often a verifier that gets packets looks for what the kernel does not announce.
 const pollEvery = 250 * time.Millisecond
 
-func newIngress() (*ingress, error) {
+func newIngress(host Host) (*ingress, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, fmt.Errorf("watch the network interfaces: %w", err)
 	}
-	g := &ingress{changes: os.NewFile(uintptr(fd), "netlink"), unannounced: unannouncedPaths()}
+	g := &ingress{changes: os.NewFile(uintptr(fd), "netlink"), host: host, unannounced: host.Doubt() != nil}
 	g.raw, _ = g.changes.SyscallConn() // fails only on a nil file
 	g.discard = g.discardChanges
 	if err = unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_LINK | unix.RTMGRP_TC}); err == nil {
@@ -69,7 +69,7 @@ func (g *ingress) refresh() (changed bool) {
 
 func (g *ingress) poll() {
 	g.polled = time.Now()
-	if now := unannouncedPaths(); now != g.unannounced {
+	if now := g.host.Doubt() != nil; now != g.unannounced {
 		g.unannounced, g.direct = now, nil
 	}
 }
@@ -85,19 +85,13 @@ func (g *ingress) discardChanges(fd uintptr) {
 }
 
 func (g *ingress) list(socket int) error {
-	dump, err := syscall.NetlinkRIB(unix.RTM_GETLINK, unix.AF_UNSPEC)
-	if err != nil {
-		return err
-	}
-	messages, err := syscall.ParseNetlinkMessage(dump)
+	interfaces, err := dumpInterfaces()
 	if err != nil {
 		return err
 	}
 	all := links{}
-	for _, m := range messages {
-		if m.Header.Type == unix.RTM_NEWLINK && len(m.Data) >= unix.SizeofIfInfomsg {
-			all[(*unix.IfInfomsg)(unsafe.Pointer(&m.Data[0])).Index] = parseLink(socket, m.Data[unix.SizeofIfInfomsg:])
-		}
+	for index, attributes := range interfaces {
+		all[index] = parseLink(socket, attributes)
 	}
 	hidden, err := hiddenPaths()
 	if err != nil {

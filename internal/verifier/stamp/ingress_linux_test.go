@@ -36,7 +36,7 @@ type loop struct {
 
 func newLoop(t *testing.T) *loop {
 	t.Helper()
-	port, err := Listen("[::1]:0", 1, 0)
+	port, err := Listen("[::1]:0", 1, 0, Host{})
 	if err != nil {
 		t.Skip("no IPv6 here:", err)
 	}

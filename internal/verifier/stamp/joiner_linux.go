@@ -6,26 +6,25 @@ package stamp
 import (
 	"errors"
 	"io/fs"
-	"net"
 	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// joinerNote exists if InspectHost last found a joiner, or could not rule one out.
-var joinerNote = "/run/regioncheck-packet-joiner"
-
 // InspectHost returns the name of a joiner, if it finds one, and leaves word for the host's verifiers.
-func InspectHost() (string, error) {
-	found, err := findJoiner()
+func InspectHost() (string, error) { return inspect(findJoiner) }
+
+func inspect(find func() (string, error)) (string, error) {
+	began, clockErr := currentMoment()
+	found, err := find()
 	if found != "" {
-		return found, os.WriteFile(joinerNote, []byte(found+"\n"), 0o600)
+		return found, hostNotes.warn(found)
 	}
-	if err != nil {
-		return "", errors.Join(err, os.WriteFile(joinerNote, []byte("unknown\n"), 0o600))
+	if err := errors.Join(err, clockErr); err != nil {
+		return "", errors.Join(err, hostNotes.warn("unknown"))
 	}
-	return "", os.RemoveAll(joinerNote)
+	return "", hostNotes.noteClean(began)
 }
 
 func findJoiner() (name string, failures error) {
@@ -40,17 +39,17 @@ func findJoiner() (name string, failures error) {
 }
 
 func hasTCX() (bool, error) {
-	interfaces, err := net.Interfaces()
+	interfaces, err := dumpInterfaces()
 	if err != nil {
 		return false, err
 	}
-	for _, device := range interfaces {
+	for index := range interfaces {
 		query := struct { // The kernel writes up to the end of its union bpf_attr's query.
 			index, hook uint32
 			_           [4]uint32
 			programs    uint32
 			_           [9]uint32
-		}{index: uint32(device.Index), hook: unix.BPF_TCX_INGRESS}
+		}{index: uint32(index), hook: unix.BPF_TCX_INGRESS}
 		switch _, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_QUERY, uintptr(unsafe.Pointer(&query)), unsafe.Sizeof(query)); {
 		case errno == unix.EINVAL, errno == unix.ENOSYS, errno == unix.ENODEV: // The kernel has no tcx, or the interface has gone.
 		case errno != 0:
@@ -65,12 +64,12 @@ func hasTCX() (bool, error) {
 func hasIPsec() (bool, error) {
 	const getAssociations, getPolicies = 0x12, 0x15
 	for _, kind := range []uint16{getAssociations, getPolicies} {
-		found, err := dumpHas(unix.NETLINK_XFRM, kind, 0, func([]byte) bool { return true })
+		entries, err := dump(unix.NETLINK_XFRM, kind, 0)
 		if errors.Is(err, unix.EPROTONOSUPPORT) {
 			return false, nil
 		}
-		if found || err != nil {
-			return found, err
+		if len(entries) > 0 || err != nil {
+			return len(entries) > 0, err
 		}
 	}
 	return false, nil

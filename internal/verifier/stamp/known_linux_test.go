@@ -3,8 +3,6 @@
 package stamp
 
 import (
-	"os"
-	"path/filepath"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -34,17 +32,14 @@ func TestKnownWithoutNetAdminASystemThatAcknowledgesAtOnceGetsNoStamp(t *testing
 }
 
 func TestKnownAJoinerThatIsAddedIsNoticedOnlyAtTheNextPoll(t *testing.T) {
-	defer func(path string) { joinerNote = path }(joinerNote)
-	joinerNote = filepath.Join(t.TempDir(), "joiner")
-	if unannouncedPaths() {
-		t.Skip("this host has segment routing")
-	}
+	vouched := Host{Vouched: true}
+	useOwnNotes(t)
 	synctest.Test(t, func(t *testing.T) {
-		g, err := newIngress()
+		g, err := newIngress(vouched)
 		require.NoError(t, err)
 		defer g.close()
 		g.refresh()
-		require.NoError(t, os.WriteFile(joinerNote, []byte("IPsec\n"), 0o600))
+		require.NoError(t, hostNotes.warn("IPsec"))
 		g.refresh()
 		atOnce := g.unannounced
 		time.Sleep(pollEvery)

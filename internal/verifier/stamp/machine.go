@@ -6,7 +6,7 @@ import "time"
 type Machine interface {
 	// Clock and Listen are as SystemClock and Listen.
 	Clock() Clock
-	Listen(address string, devices, offset int) (*Port, error)
+	Listen(address string, devices, offset int, host Host) (*Port, error)
 	NewTimer() (Timer, error)
 }
 
@@ -25,6 +25,6 @@ type kernel struct{}
 func (kernel) Clock() Clock             { return SystemClock() }
 func (kernel) NewTimer() (Timer, error) { return NewAlarm() }
 
-func (kernel) Listen(address string, devices, offset int) (*Port, error) {
-	return Listen(address, devices, offset)
+func (kernel) Listen(address string, devices, offset int, host Host) (*Port, error) {
+	return Listen(address, devices, offset, host)
 }

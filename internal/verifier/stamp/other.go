@@ -28,10 +28,13 @@ func (*Alarm) Run(func()) {}
 func (*Alarm) Close() error { return errNotLinux }
 
 // Listen fails.
-func Listen(_ string, _, _ int) (*Port, error) { return nil, errNotLinux }
+func Listen(_ string, _, _ int, _ Host) (*Port, error) { return nil, errNotLinux }
 
 // RefusesStreamFilters returns true.
 func RefusesStreamFilters() bool { return true }
 
 // InspectHost fails.
 func InspectHost() (string, error) { return "", errNotLinux }
+
+// Doubt fails.
+func (Host) Doubt() error { return errNotLinux }

@@ -13,22 +13,25 @@ import (
 
 // Listen opens a port with so many devices, for as many cores. It deals datagrams out by their byte at an offset, modulo
 // that number, and shorter ones to the first. It fails if the address is in use.
-func Listen(address string, devices, offset int) (*Port, error) {
-	return listenOn("udp", address, devices, offset)
+func Listen(address string, devices, offset int, host Host) (*Port, error) {
+	return listenOn("udp", address, devices, offset, host)
 }
 
-func listenOn(network, address string, devices, offset int) (*Port, error) {
-	first, local, err := open(net.ListenConfig{}, network, address)
+func listenOn(network, address string, devices, offset int, host Host) (*Port, error) {
+	first, local, err := open(net.ListenConfig{}, network, address, host)
 	if err != nil {
 		return nil, err
 	}
 	p := &Port{Addr: netip.MustParseAddrPort(local.String()), Devices: []Device{first}}
+	if !p.Addr.Addr().IsLoopback() { // Loopback gives each packet a new stamp.
+		p.Doubt = host.Doubt
+	}
 	if devices == 1 {
 		return p, nil
 	}
 	for err = share("", "", first.raw); err == nil && len(p.Devices) < devices; {
 		var another *device
-		if another, _, err = open(net.ListenConfig{Control: share}, network, p.Addr.String()); err == nil {
+		if another, _, err = open(net.ListenConfig{Control: share}, network, p.Addr.String(), host); err == nil {
 			p.Devices = append(p.Devices, another)
 		}
 	}
@@ -39,14 +42,14 @@ func listenOn(network, address string, devices, offset int) (*Port, error) {
 	return p, nil
 }
 
-func open(config net.ListenConfig, network, address string) (*device, net.Addr, error) {
+func open(config net.ListenConfig, network, address string, host Host) (*device, net.Addr, error) {
 	packets, err := config.ListenPacket(context.Background(), network, address)
 	if err != nil {
 		return nil, nil, err
 	}
 	conn, _ := packets.(*net.UDPConn)
 	local := conn.LocalAddr()
-	d, err := newDevice(conn)
+	d, err := newDevice(conn, host)
 	return d, local, err
 }
 

@@ -62,6 +62,8 @@ type Device interface {
 type Port struct {
 	Addr    netip.AddrPort
 	Devices []Device
+	// Doubt is that of its Host, or nil if that cannot cost it any stamp.
+	Doubt func() error
 }
 
 // Close closes the devices.

@@ -67,7 +67,7 @@ func (t *timer) Close() error {
 }
 
 // Listen gives one device, whatever is asked.
-func (machine) Listen(address string, _, _ int) (*stamp.Port, error) {
+func (machine) Listen(address string, _, _ int, _ stamp.Host) (*stamp.Port, error) {
 	at, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return nil, err
