@@ -35,6 +35,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Slots and slow answers in proofs of data](data-slots.md)
 - [A report that a pause held up](pauses.md)
 - [Finding a slow clock](slow-clocks.md)
+- [Wrong dates are refused both ways](wrong-dates.md)
 - [The library for signatures](signature-library.md)
 
 ## Coordinators and clients
@@ -123,6 +124,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A signed decision, and a trial that refuses nobody](signed-decision.md)
 - [A doubt outweighs CONFIRMED, and a device is tested against each disc](doubted-confirmations.md)
 - [Stamps that belong to an earlier packet](stamps.md)
+- [A verifier needs proof that its host joins no packets](clean-hosts.md)
 - [One stream from a client to a coordinator](stream.md)
 - [The log is written over zeros](zeros.md)
 

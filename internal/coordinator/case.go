@@ -53,7 +53,7 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if err := cmp.Or(err, failure); err != nil {
 		return gathered{}, err
 	}
-	if err := c.admitDate(ctx); err != nil {
+	if err := c.admitDate(c.Ledger.Now().Ms); err != nil {
 		return gathered{}, err
 	}
 	if err := c.admitClocks(time.Duration(c.Ledger.Now().Ms-terms.IssuedMs) * time.Millisecond); err != nil {

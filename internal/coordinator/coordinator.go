@@ -47,7 +47,7 @@ type Ledger interface {
 type Roster interface {
 	Ready() bool
 	NoLater(dateMs int64) (int64, error)
-	DateMs() int64
+	NoEarlier(dateMs int64) error
 	ClockDoubt(span time.Duration) error
 	Verifier(name string) roster.Verifier
 	Call(rolls ...roster.Roll)

@@ -140,7 +140,7 @@ func codeOf(err error) api.Code {
 type fakeRoster struct {
 	unready    atomic.Bool
 	dateErr    error
-	dateMs     int64
+	earlyErr   error
 	doubtEnds  time.Time
 	onRollCall func(names []string) (silent []string, err error)
 	verifiers  map[string]*fakeVerifier
@@ -148,7 +148,7 @@ type fakeRoster struct {
 
 func (r *fakeRoster) Ready() bool                          { return !r.unready.Load() }
 func (r *fakeRoster) NoLater(dateMs int64) (int64, error)  { return dateMs, r.dateErr }
-func (r *fakeRoster) DateMs() int64                        { return r.dateMs }
+func (r *fakeRoster) NoEarlier(int64) error                { return r.earlyErr }
 func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[name] }
 
 func (r *fakeRoster) ClockDoubt(span time.Duration) error {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
@@ -36,7 +35,7 @@ func (d datedLedger) Head(ctx context.Context, tenant string) (ledger.Head, erro
 // Txn refuses to change the catalog while this machine's clock is far from the ledger's. The coordinator would issue
 // certificates that have expired, or that nobody accepts yet.
 func (d datedLedger) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
-	if off := time.Since(time.UnixMilli(d.NowMs())).Abs(); off > identity.Backdate && !catalog.NotesADate(txn) {
+	if off := time.Since(time.UnixMilli(d.NowMs())).Abs(); off > identity.Backdate {
 		return 0, web.Unavailable(fmt.Sprintf("this coordinator's clock is %v from the ledger's or the verifiers': set it", off.Round(time.Hour)))
 	}
 	return d.Client.Txn(ctx, txn)

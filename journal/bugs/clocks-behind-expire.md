@@ -10,4 +10,6 @@
 
 **Cost.** One change to the catalog an hour while the clocks are wrong. Rightly dated verdicts of that day are kept longer.
 
-**Test.** `TestADayIsNotedBeforeAVerdictIsDatedEarly`, `TestAVerdictThatWasDatedEarlyIsKeptForItsWholePeriod`.
+**Superseded.** Coordinators now [refuse early dates](../wrong-dates.md). Days that were noted are still read.
+
+**Test.** `TestAVerdictThatWasDatedEarlyIsKeptForItsWholePeriod`.

@@ -10,4 +10,4 @@
 
 **Cost.** It does so too if those clocks are ahead, which harms nothing. No node can tell the two apart.
 
-**Test.** `TestALedgerWhoseTimeIsBehindTheVerifiersIsNamed`.
+**Superseded.** Coordinators now [refuse early dates](../wrong-dates.md), and `status` gives their reason.

@@ -28,10 +28,10 @@ func (d *drill) wrongClocks() {
 	}{
 		{whose: "most replicas a day ahead", machines: d.names[:2], by: day},
 		{whose: "all replicas a day ahead, and restarted", machines: d.names, by: day, restart: true},
-		{whose: "most replicas a day behind", machines: d.names[1:], by: -day, excuse: clocksBehind},
+		{whose: "most replicas a day behind", machines: d.names[1:], by: -day},
 		{whose: "a minority a day ahead", machines: slices.Concat(d.names[:1], coordinatorNames[:1], verifierNames[:5]), by: day, goesOn: true},
 		{whose: "most verifiers a day behind", machines: verifierNames[:8], by: -day},
-		{whose: "most verifiers a day ahead", machines: verifierNames[3:], by: day, goesOn: true},
+		{whose: "most verifiers a day ahead", machines: verifierNames[3:], by: day},
 		{whose: "replicas and coordinators a day ahead", machines: slices.Concat(d.names, coordinatorNames), by: day},
 		{whose: "replicas and coordinators a day ahead, and restarted", machines: slices.Concat(d.names, coordinatorNames), by: day, restart: true},
 		{whose: "most replicas 8 s ahead", machines: d.names[1:], by: 8 * time.Second},

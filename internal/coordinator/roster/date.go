@@ -9,11 +9,14 @@ import (
 const (
 	// dateSlack is how far ahead of most verifiers' wall clocks a date may be. It allows for beats on their way.
 	dateSlack = 5 * time.Second
-	dateEvery = 250 * time.Millisecond
+	// earlySlack is how far behind them it may be. An early date passes no gate that the true one would fail.
+	earlySlack = time.Minute
+	dateEvery  = 250 * time.Millisecond
 )
 
 // readDates takes the median of the wall clocks of the verifiers that are up. Those that are down keep their votes for a
-// later one of these clocks, so that a few that are behind do not become most when others stop. The caller holds r.mu.
+// later one of these clocks, so that a few that are behind do not become most when others stop. For the date that NoEarlier
+// goes by they keep them for an earlier one, so that a few that are ahead do not. The caller holds r.mu.
 func (r *Roster) readDates(now time.Duration) {
 	if now < r.datesDue && r.dateOrigin.Load() != nil {
 		return
@@ -35,11 +38,13 @@ func (r *Roster) readDates(now time.Duration) {
 	}
 	if len(origins) < crowd { // one liar would decide
 		r.dateOrigin.Store(nil)
+		r.earlyOrigin.Store(nil)
 		return
 	}
 	all := slices.Concat(origins, absent)
 	slices.Sort(all)
 	r.dateOrigin.Store(new(min(max(origins[len(origins)/2], all[len(all)/2]), origins[len(origins)-1])))
+	r.earlyOrigin.Store(new(max(min(origins[(len(origins)-1)/2], all[(len(all)-1)/2]), origins[0])))
 }
 
 func (r *Roster) dateFrom(origin *time.Duration) int64 {
@@ -64,6 +69,20 @@ func (r *Roster) NoLater(dateMs int64) (int64, error) {
 		return NoLater(dateMs, theirs)
 	}
 	return dateMs, Supported(dateMs, r.LatestMs())
+}
+
+// NoEarlier returns an error if most verifiers' clocks put a date well in the past. If too few are up, this machine's decides.
+func (r *Roster) NoEarlier(dateMs int64) error {
+	theirs := r.dateFrom(r.earlyOrigin.Load())
+	clocks, owners := "most verifiers' clocks", "verifiers"
+	if theirs == 0 {
+		theirs = r.wall().UnixMilli()
+		clocks, owners = "this coordinator's clock, and it hears too few verifiers to tell which is wrong", "coordinator"
+	}
+	if behind := time.Duration(theirs-dateMs) * time.Millisecond; behind > earlySlack {
+		return fmt.Errorf("the ledger's time is %v behind %s: set the clocks of the replicas, or of the %s", behind.Round(time.Second), clocks, owners)
+	}
+	return nil
 }
 
 // NoLater is Roster.NoLater for a caller that has been told DateMs.

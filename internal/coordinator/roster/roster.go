@@ -61,6 +61,8 @@ type Roster struct {
 	readyUntil atomic.Int64
 	// dateOrigin is the verifiers' date when the roster's clock read 0, or nil if too few are up.
 	dateOrigin atomic.Pointer[time.Duration]
+	// earlyOrigin is the same, with each doubt about that date settled for the earlier one.
+	earlyOrigin atomic.Pointer[time.Duration]
 	// latestOrigin is the same for the latest of their clocks, or nil if none is up.
 	latestOrigin atomic.Pointer[time.Duration]
 	// listened closes when the first grace period ends, or would end if any verifier had been heard.

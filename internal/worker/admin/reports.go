@@ -1,12 +1,10 @@
 package admin
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 )
 
@@ -117,16 +115,4 @@ func (v *view) refuseStranding(leaver string) error {
 		return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for "+some(learning)+" to hear from "+leaver+" of a coordinator that stays")
 	}
 	return nil
-}
-
-// lateLedger names the leader if the ledger's time is behind the date by most verifiers' clocks. Nothing is refused for that.
-func (v *view) lateLedger(ledgerTime, date time.Time) (troubles []api.NodeTrouble) {
-	for _, r := range v.Replicas {
-		if behind := date.Sub(ledgerTime); r.Leader && behind > catalog.MisdatedBy {
-			troubles = append(troubles, api.NodeTrouble{Node: r.Name, Problem: fmt.Sprintf(
-				"the ledger's time is %v behind most verifiers' clocks, so gates may find verdicts stale: set the clocks of the replicas, or of the verifiers",
-				behind.Round(time.Second))})
-		}
-	}
-	return troubles
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -46,15 +45,6 @@ func TestTheLeaderIsNotSafeToStopWhileItsFollowersAreApart(t *testing.T) {
 	assert.Contains(t, v.ledgerHarm([]string{"l1"}), "hear each other")
 	assert.Empty(t, v.ledgerHarm([]string{"l2"}))
 	assert.Empty(t, v.ledgerHarm([]string{"l3"}))
-}
-
-func TestALedgerWhoseTimeIsBehindTheVerifiersIsNamed(t *testing.T) {
-	v, now := &view{Status: api.Status{Replicas: []api.ReplicaStatus{{Name: "l1"}, {Name: "l2", Leader: true}}}}, time.Now()
-	assert.Empty(t, v.lateLedger(now, now.Add(10*time.Second)))
-	assert.Empty(t, v.lateLedger(now, time.UnixMilli(0)), "too few verifiers are up to give a date")
-	if troubles := v.lateLedger(now, now.Add(time.Hour)); assert.Len(t, troubles, 1) {
-		assert.Contains(t, troubles[0].Problem, "1h0m0s behind")
-	}
 }
 
 func TestReplicasThatAreRemovedInTurnAreWeighedInTurn(t *testing.T) {

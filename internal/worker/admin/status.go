@@ -67,7 +67,6 @@ func (s *service) status(r *web.Request) (any, error) {
 	if len(v.LostEdits) > 0 && !r.Allows(api.ScopeAdmin) { // They name tenants' servers.
 		v.LostEdits = []string{"edits of watched servers, whose checks are refused: run 'regioncheck status' with an admin key for their names"}
 	}
-	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	v.Troubles = append(v.Troubles, v.tooOld()...)
 	v.FailureTolerance = v.failureTolerance()
 	v.showReleases()

@@ -133,7 +133,10 @@ func TestAVerdictThatWasDatedEarlyIsKeptForItsWholePeriod(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	dated := time.UnixMilli(r.save(t, "alice").TimeMs)
-	require.NoError(t, r.service.Catalog.NoteDate(t.Context(), dated, dated.Add(4000*day)))
+	require.NoError(t, r.service.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { // as 0.7.0 did
+		catalog.MisdatedDays.Put(tx, dated.UTC().Format(time.DateOnly), catalog.MisdatedDay{Day: dated.UTC().Truncate(day), SavedBy: dated.Add(4000 * day)})
+		return nil
+	}))
 	whole := func(after time.Duration) int {
 		require.NoError(t, r.service.expire(t.Context(), "north", dueAt(dated.Add(after))))
 		return r.whole(t, "alice")
