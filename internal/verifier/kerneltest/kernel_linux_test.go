@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -48,10 +49,10 @@ func tell(t *testing.T, errs []time.Duration) {
 
 func everywhere(listen netip.AddrPort) string { return fmt.Sprint(":", listen.Port()) }
 
-func start(t *testing.T, listen netip.AddrPort) *verifier.Cell {
+func start(t *testing.T, listen netip.AddrPort, metrics prometheus.Registerer) *verifier.Cell {
 	t.Helper()
 	_, key, _ := ed25519.GenerateKey(nil)
-	v, err := verifier.New(verifier.Config{UDP: everywhere(listen), Host: stamp.Host{Vouched: os.Getenv("VOUCHED") != "no"}})
+	v, err := verifier.New(verifier.Config{UDP: everywhere(listen), Metrics: metrics, Host: stamp.Host{Vouched: os.Getenv("VOUCHED") != "no"}})
 	require.NoError(t, err)
 	go func() { _ = v.Run(t.Context()) }()
 	change(t)
@@ -142,7 +143,8 @@ func (c *cheater) exchange(pretended, hold time.Duration) (reported time.Duratio
 
 func TestNoReportIsShorterThanItsAnswersWereHeld(t *testing.T) {
 	listen, mode, hold := settings(t)
-	v := start(t, listen)
+	metrics := prometheus.NewRegistry()
+	v := start(t, listen, metrics)
 	enter(t)
 	c := newCheater(t, v, listen, mode)
 	var errs []time.Duration
@@ -154,13 +156,30 @@ func TestNoReportIsShorterThanItsAnswersWereHeld(t *testing.T) {
 	tell(t, errs)
 	if want := os.Getenv("UNSTAMPED"); want != "" {
 		assert.Equal(t, want == "yes", v.Status().Unstamped, "whether its beats say that stamps are missing")
+		assert.Equal(t, want == "yes", stampedTrips(t, metrics) == 0, "whether every trip was timed by the clock")
 	}
+}
+
+func stampedTrips(t *testing.T, metrics prometheus.Gatherer) (trips float64) {
+	t.Helper()
+	families, err := metrics.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			for _, label := range metric.GetLabel() {
+				if label.GetName() == "timed_by" && label.GetValue() == "stamps" {
+					trips += metric.GetCounter().GetValue()
+				}
+			}
+		}
+	}
+	return trips
 }
 
 // The key is 11 km inside Wyoming, and each answer is held for its flight on straight fibre. The real judge has the default policy.
 func TestACheaterInWyomingIsNotConfirmed(t *testing.T) {
 	listen, mode, _ := settings(t)
-	v := start(t, listen) // stands for each verifier in turn
+	v := start(t, listen, nil) // stands for each verifier in turn
 	enter(t)
 	c, colorado := newCheater(t, v, listen, mode), recordtest.NewColorado(t).Region
 	key := geo.Point{Lat: 41.10, Lon: -105.0}
