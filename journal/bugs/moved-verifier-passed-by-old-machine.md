@@ -11,10 +11,10 @@ The coordinator's own test of that address would not do, since a coordinator nee
 
 **Wrong guess.** The first fix always called `peer_udp`, which in the tester's script still led to the old machine. A run that was first surveyed under another address must now answer at the public one.
 
-**What is left.** An old machine that restarts after the edit passes, if `peer_udp` still leads to it.
+**Second fix.** An old machine that restarted after the edit still passed, if `peer_udp` led to it. An edit of the host is now refused if `peer_udp` stays or becomes the old address. A replacement may keep it, since the old machine's keys end.
+The proposal was to delete the first fix's memory of the old address. It stays: the refusal compares text, so it misses another name for the old machine, a second edit, and an edit through a coordinator of 0.7.0.
+Those now take an operator who states a wrong `peer_udp`, and a restart of the old machine. Two machines with the same keys cannot be told apart.
 
 **Cost.** One more exchange for each survey on probation. A verifier that its peers cannot call now stays on probation, and its note says why.
 
-**Test.** `TestTheOldMachineCannotPassTheSurveyForANewAddress` in `internal/coordinator/survey`.
-
-What is left shows in `TestKnownTheOldMachinePassesForANewAddressOnceItHasRestarted`.
+**Test.** `TestTheOldMachineCannotPassTheSurveyForANewAddress` in `internal/coordinator/survey`, and `TestAVerifiersHostIsNotEditedWithoutItsAddressForPeers` in `internal/cluster/enrol`.

@@ -9,8 +9,21 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-// CheckEdit refuses a change to a node's description that only a new node can make.
+// CheckEdit refuses a change to a node's description that only a new node or a new machine can make.
 func CheckEdit(old, spec api.NodeSpec) error {
+	if err := checkSuccessor(old, spec); err != nil {
+		return err
+	}
+	// The old machine has the same keys, so it could pass the survey for the new one.
+	if hostOf(old) != hostOf(spec) && spec.PeerUDP != "" && (spec.PeerUDP == old.PeerUDP || spec.PeerUDP == old.Address) {
+		return api.Refuse(api.CodeConflict, "%s has a new host, but its peer_udp %s may still lead to the old machine: change that too, "+
+			"or leave it out. If it is the same machine, put it back in a second edit", old.Name, spec.PeerUDP)
+	}
+	return nil
+}
+
+// checkSuccessor refuses a description that not even a machine which replaces the node can have.
+func checkSuccessor(old, spec api.NodeSpec) error {
 	switch {
 	case old.Role != spec.Role:
 		return api.Refuse(api.CodeConflict, "%s is a %s node, and cannot become a %s node: give the new one another name", old.Name, old.Role, spec.Role)
@@ -24,9 +37,12 @@ func CheckEdit(old, spec api.NodeSpec) error {
 
 // Moves reports whether a verifier's new description may be of another place than the one that was surveyed.
 func Moves(old, spec api.NodeSpec) bool {
-	oldHost, _, _ := net.SplitHostPort(old.Address) // CheckSpec has passed both.
-	host, _, _ := net.SplitHostPort(spec.Address)
-	return old.Position != spec.Position || old.ErrorKm != spec.ErrorKm || oldHost != host
+	return old.Position != spec.Position || old.ErrorKm != spec.ErrorKm || hostOf(old) != hostOf(spec)
+}
+
+func hostOf(spec api.NodeSpec) string {
+	host, _, _ := net.SplitHostPort(spec.Address) // CheckSpec has passed it.
+	return host
 }
 
 // Edit changes what is said of a node, which hears of it at its next check-in. A verifier that Moves is

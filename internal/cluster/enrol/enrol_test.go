@@ -260,6 +260,30 @@ func TestAReplacementKeepsALaterEdit(t *testing.T) {
 	})
 }
 
+func TestAVerifiersHostIsNotEditedWithoutItsAddressForPeers(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		old := denver
+		old.PeerUDP = "10.0.0.1:7402"
+		o.join(api.Invitation{Node: old})
+		moved := old
+		moved.Address = "198.51.100.9:7402"
+		for _, peerUDP := range []string{old.PeerUDP, old.Address} {
+			moved.PeerUDP = peerUDP
+			o.change(func(tx *catalog.Tx) error {
+				require.ErrorContains(t, enrol.Edit(tx, moved), "may still lead to the old machine")
+				return nil
+			})
+		}
+		for _, peerUDP := range []string{"", "10.0.0.2:7402"} {
+			moved.PeerUDP = peerUDP
+			require.NoError(t, enrol.CheckEdit(old, moved))
+		}
+		moved.PeerUDP = old.PeerUDP
+		o.join(api.Invitation{Node: moved, Replace: true}) // The old machine's keys then pass nothing.
+	})
+}
+
 func TestTwoReplicasCannotShareAnAddress(t *testing.T) {
 	withOffice(t, func(t *testing.T, o office) {
 		t.Helper()
