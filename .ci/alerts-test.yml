@@ -85,3 +85,18 @@ tests:
             exp_annotations:
               summary: "The clock of l1 is over a second from Prometheus's. Is its time daemon running?"
               runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#certificates-and-clocks
+  - name: one coordinator restarts, then both do between two scrapes, and then both are down for a minute
+    interval: 5s
+    input_series:
+      - {series: 'regioncheck_node_info{instance="c1", role="coordinator"}', values: 1x120 stale _x11 1x30}
+      - {series: 'regioncheck_node_info{instance="c2", role="coordinator"}', values: 1x120 stale _x11 1x30}
+      - {series: 'regioncheck_node_info{instance="l1", role="ledger"}', values: 1x170}
+      - {series: 'regioncheck_node_ready{instance="c1"}', values: 1x120 stale _x11 1x30}
+      - {series: 'regioncheck_node_ready{instance="c2"}', values: 1x120 stale _x11 1x30}
+      - {series: 'regioncheck_node_ready{instance="l1"}', values: 1x170}
+      - {series: 'process_start_time_seconds{instance="c1"}', values: 0x23 120x47 360x48 stale _x11 660x30}
+      - {series: 'process_start_time_seconds{instance="c2"}', values: 0x71 360x48 stale _x11 660x30}
+    promql_expr_test:
+      - {expr: 'sum_over_time(regioncheck:uncounted_seconds[1h])', eval_time: 5m, exp_samples: [{labels: '{}', value: 0}]}
+      - {expr: 'sum_over_time(regioncheck:uncounted_seconds[1h]) > bool 0', eval_time: 9m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'sum_over_time(regioncheck:uncounted_seconds[3m])', eval_time: 12m, exp_samples: [{labels: '{}', value: 60}]}

@@ -18,6 +18,19 @@ groups:
         annotations:
           runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#a-node-is-down
           summary: "No coordinator is ready, so every check fails."
+      # Only coordinators count missed checks, so nothing is known of a time when none was ready, or when Prometheus was not
+      # looking. An outage can also fit between two scrapes, and then shows only as a restart of every coordinator.
+      - record: regioncheck:seconds_since_evaluation
+        expr: time() - max_over_time(regioncheck:evaluated_at[1h])
+      - record: regioncheck:evaluated_at
+        expr: vector(time())
+      - record: regioncheck:uncounted_seconds
+        expr: |
+          regioncheck:seconds_since_evaluation > 60
+            or regioncheck:seconds_since_evaluation unless on () (
+              regioncheck_node_ready == 1 and on (instance) regioncheck_node_info{role="coordinator"}
+                unless on (instance) changes(process_start_time_seconds[20s]) > 0)
+            or vector(0)
   - name: regioncheck
     rules:
       # A check is missed if it is refused, fails, or waits over a second for its verdict. The budget is 100 in a million.

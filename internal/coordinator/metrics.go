@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,9 +52,22 @@ func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *
 		avoided:  counter("verifier_avoided_total", "Times that challenges began to avoid a verifier that was up.", "verifier", "cause"),
 		wait: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "regioncheck_submission_seconds", Help: "Time from a submission to its answer.",
-			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),
+			Buckets: waitBuckets(),
 		}),
 	}
+}
+
+// waitBuckets double from 0.5 ms to 2.048 s. A quantile is only as fine as its bucket, so each doubling from 4 ms on is cut into
+// eighths. The alerts need the edges at 0.1 and 1.024.
+func waitBuckets() []float64 {
+	edges := []float64{0.0005, 0.001, 0.002, 0.004, 0.1}
+	for fromMicros := 4000; fromMicros < 2_048_000; fromMicros *= 2 {
+		for eighth := 1; eighth <= 8; eighth++ {
+			edges = append(edges, float64(fromMicros+eighth*fromMicros/8)/1e6)
+		}
+	}
+	slices.Sort(edges)
+	return edges
 }
 
 // Counts returns the counts of checks, and the histogram of submissions' waits in seconds, for the console.

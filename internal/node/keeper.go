@@ -63,7 +63,7 @@ type keeper struct {
 	start        enrol.Start
 	timeouts     int // of check-ins, in a row
 
-	// unsaved is set on a verifier. It is called once for each check-in, and says why its marks are not being saved.
+	// unsaved is called once for each check-in, and says why a verifier's marks or a replica's list are not being saved.
 	unsaved func() error
 	// reconnect, if set, replaces the node's long-lived connections without a gap. It is called
 	// before the ones that are open can be cut.

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/ledger/store"
+
 	"regioncheck/internal/ledger"
 )
 
@@ -80,4 +82,14 @@ func TestStatusNamesAVerifierThatCannotSaveItsMarks(t *testing.T) {
 	require.NoError(t, os.Remove(marks))
 	c.awaitHealth()
 	require.FileExists(t, marks)
+}
+
+func TestStatusNamesAReplicaThatCannotNoteChanges(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 4)
+	list := filepath.Join(c.Credentials("l1"), store.NoteFile)
+	require.Eventually(t, func() bool { return os.RemoveAll(list) == nil && os.Mkdir(list, 0o700) == nil }, patience, tick)
+	c.awaitTrouble("cannot note the erasures", 1)
+	require.NoError(t, os.Remove(list))
+	c.awaitHealth()
 }

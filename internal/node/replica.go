@@ -43,6 +43,7 @@ func (n *node) runReplica(ctx context.Context) error {
 	n.watchDisk()
 	n.part.Store(&part{ready: r.Ready})
 	n.keeper.used = r.Used
+	n.keeper.unsaved = r.NoteProblem
 	n.keeper.runRemote(ctx)
 	return r.Close()
 }

@@ -1,15 +1,38 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
 )
 
+const (
+	noteChore = "note the erasures"
+	// leastNoteRoom is the free space that the disk of the credentials folder needs, for the next changes' lines.
+	leastNoteRoom = 256 << 10
+)
+
+// NoteProblem says why the replica cannot note changes beside its credentials, if it cannot or is about to fail. As the
+// leader it could then answer no erasure or revocation.
+func (r *Replica) NoteProblem() (problem error) {
+	const cost = "as the leader it can answer no erasure or revocation"
+	if usage, err := r.cfg.CredentialsFS.GetDiskUsage(r.cfg.Credentials); err == nil && usage.AvailBytes < leastNoteRoom {
+		return errors.New("the disk of its credentials folder is full, so " + cost)
+	}
+	_ = r.use(func(e *engine) { // A replica with no engine reports that.
+		if failure, failed := e.packing.failures.Load(noteChore); failed {
+			problem = fmt.Errorf("%s, since it %v", cost, failure)
+		}
+	})
+	return problem
+}
+
 // removalLoop notes removals beside the credentials, and gives an idle log the entries that their cut needs.
 func (e *engine) removalLoop() {
-	noter := chore{engine: e, name: "note the erasures"}
+	noter := chore{engine: e, name: noteChore}
 	for pause := packPause; sleep.For(e.ctx, pause) == nil; {
 		if e.store.Applied().Index > 0 {
 			pause = noter.done(e.noteRemovals())
