@@ -94,9 +94,10 @@ func (d *drill) returnAfterForce() {
 	_, followers := d.settled()
 	d.kill(followers...)
 	d.revive(followers[0])
-	d.settled(followers[1])
-	d.serves("after a restart beside a dead replica, on the coordinators' word")
+	d.stops("after most replicas stopped at once, while one is still dead")
 	d.revive(followers[1])
+	d.settled()
+	d.serves("once every voter had answered")
 
 	_, followers = d.settled()
 	d.pause("c3")

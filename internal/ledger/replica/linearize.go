@@ -43,7 +43,7 @@ func (e *engine) linearize() error {
 // appliedIndex answers KindApplied. A ledger that may not serve vouches for no index, unless the request has a byte, which asks only for the log's.
 func (e *engine) appliedIndex(c *call, request []byte) ([]byte, error) {
 	if len(request) == 0 {
-		if err := e.checkWhole(c); err != nil {
+		if err := e.awaitAll(c, isWhole, nil); err != nil {
 			return nil, err
 		}
 	}

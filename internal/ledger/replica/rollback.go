@@ -68,15 +68,20 @@ func (e *engine) tell(marks []entry.Mark) {
 	}
 }
 
-// awaitMarks keeps a new leader from serving whoever asks first, while another client knows of commits that it lacks.
+// awaitSettling keeps a new leader from serving whoever asks first, while another client knows of commits that it lacks.
 // It is given the marks of a request.
-func (e *engine) awaitMarks(c *call, marks []entry.Mark) error {
+func (e *engine) awaitSettling(c *call, marks []entry.Mark) error {
 	for !e.settling.over() {
 		e.tell(marks)
 		if sleep.For(c.ctx, consensus.TickEvery) != nil || e.ctx.Err() != nil {
 			return elsewhere(consensus.ErrNotLeader)
 		}
 	}
+	return nil
+}
+
+// honourTold is honour for the latest mark that was told, which it then forgets.
+func (e *engine) honourTold() error {
 	told := e.told.Load()
 	if told == nil {
 		return nil
@@ -88,21 +93,33 @@ func (e *engine) awaitMarks(c *call, marks []entry.Mark) error {
 	return err
 }
 
-// honour returns nil if this ledger may serve a client that has been told of a mark.
-func (e *engine) honour(seen entry.Mark) error {
-	err := e.has(seen)
-	if errors.Is(err, rpc.ErrRolledBack) {
-		e.noteLacking(seen)
-		e.post(func() { e.node.Replaced(seen.History()) })
+// hasApplied reports whether the store is seen to have all the marks.
+func (e *engine) hasApplied(marks []entry.Mark) bool {
+	for _, mark := range marks {
+		if honoured, err := e.store.Honours(mark); err != nil || !honoured {
+			return false
+		}
 	}
-	return err
+	return true
+}
+
+// honour returns nil if this ledger may serve a client that has been told of the marks.
+func (e *engine) honour(marks ...entry.Mark) error {
+	for _, seen := range marks {
+		err := e.has(seen)
+		if errors.Is(err, rpc.ErrRolledBack) {
+			e.noteLacking(seen)
+			e.post(func() { e.node.Replaced(seen.History()) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // has returns rpc.ErrRolledBack if the ledger lacks a mark, and draws no conclusion from that.
 func (e *engine) has(seen entry.Mark) error {
-	if e.store.Mark().Index == 0 {
-		return elsewhere(consensus.ErrNotLeader) // no reply could be marked until a leader's first command
-	}
 	var honoured bool
 	look := func() (err error) {
 		honoured, err = e.store.Honours(seen)

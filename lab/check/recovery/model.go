@@ -57,7 +57,7 @@ const (
 	firstIdea  = today | replicasOut
 	secondIdea = today | marks | refuseOlder | trustNotes
 	chosen     = today | marks | rosterChanges | barrier | trustNotes
-	// built is the design of release 0.6.0, and bound is the product's.
+	// built is the design of release 0.6.0, and bound that of 0.7.0.
 	built = chosen | leaderAdmits
 	bound = built&^trustNotes | fence | keepEnrolled | notice
 )
