@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 )
@@ -90,6 +92,26 @@ func restoreSurvivor(t *testing.T, cluster *ledgertest.Cluster, tape vfs.FS, on 
 	restored, err := restore(t, tape, on)
 	require.NoError(t, err)
 	return taken, restored
+}
+
+// Release 0.7.0 wrote that field into the backup of a replica whose last entries the others may have given up.
+func TestARestoreSetsAsideWhatTheLastReleasesBackupDoubts(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 1)
+		c, n := cluster.Client(), cluster.Nodes[0]
+		save(t, c, proposal(c, "north", "ann"))
+		sure := takeSurvivors(t, cluster, vfs.NewMem()).Entries
+		save(t, c, proposal(c, "north", "bob"))
+		tape := backUp(t, cluster)
+		manifest, err := disklog.ReadFile(tape, "/backup/backup.json")
+		require.NoError(t, err)
+		require.NoError(t, disklog.WriteFile(tape, "/backup/backup.json", fmt.Appendf(nil, `{"doubted_after":%d,%s`, sure, manifest[1:])))
+		n.Wipe()
+		restored, err := restore(t, tape, n)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, restored.Verdicts)
+		require.Equal(t, 1, restored.SetAside)
+	})
 }
 
 func TestABackupOfEntriesThatWereGivenUpDoesNotPassForAShorterSurvivors(t *testing.T) {

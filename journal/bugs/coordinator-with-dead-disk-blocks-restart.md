@@ -1,5 +1,7 @@
 # A coordinator with no disk blocked a restart beside a dead replica
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** The coordinator ran, and had returned nothing for half a minute. The ledger waited for its word for ever.

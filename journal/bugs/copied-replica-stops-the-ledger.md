@@ -1,5 +1,7 @@
 # A copied replica left the ledger stopped as rolled back
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** A copy of one replica started where it could not reach the leader, though the coordinators could. Both sides committed, and no check worked even after the copy was stopped.

@@ -1,5 +1,7 @@
 # One copied replica of three gave a challenge two verdicts
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** A copy of one replica started beside a second, while the original and the third were cut off. Just after the copy recovered, one coordinator moved to the other side. Both sides returned verdicts.

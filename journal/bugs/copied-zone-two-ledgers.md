@@ -1,5 +1,7 @@
 # Copies of one replica and one coordinator made a second ledger
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** The copies started on the small side of a partition. Both sides returned verdicts, and each audit log lacked the other's.

@@ -1,5 +1,7 @@
 # A survivor's doubt made a restore set aside all later verdicts
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** a developer (a model), by reading [an earlier fix](given-up-verdict-restored.md), and by an independent tester (a model) on a cluster. No release had it.
 
 **How it showed.** A backup's folder had verdicts from after a proof. It was also brought up to date, before or afterwards, from the old leader that had missed the proof. A restore set aside every verdict since that proof.

@@ -1,6 +1,6 @@
 # A force that was dropped stops every later proof
 
-**Open.**
+**Ended** in release 0.8.0, when [the proof was deleted](../committed-is-final.md). A force leaves nothing with the coordinators. The test is `TestAForceThatWasDroppedLeavesNothingBehind`. The rest describes release 0.7.0.
 
 **Found by** a developer (a model), by reading [the notice of a force](unserved-force-beside-a-proof.md). Another confirmed it in the simulation.
 

@@ -1,5 +1,7 @@
 # One copied replica of five gave a challenge two verdicts
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** As [with three](copied-replica-two-verdicts.md), with two more replicas on each side.

@@ -1,5 +1,7 @@
 # A restore signed verdicts that a proof had given up
 
+**Ended** in release 0.8.0, when [the proof was deleted](../committed-is-final.md). No entry is given up, so the challenge never gets the other verdict. The tests are now `TestARestoreFromTheOldLeaderGivesNoSecondVerdict` and `TestAForceWithoutAnyCoordinatorGivesNoSecondVerdict`. The rest describes release 0.7.0.
+
 **Found by** an independent tester (a model) of clients' records.
 
 **How it showed.** A cut-off leader committed verdicts that nobody was given. Its follower was put back, the rest went on by a proof, and those challenges got other verdicts. A later restore from the old leader gave them the first ones too.

@@ -1,5 +1,7 @@
 # After a power cut, two old disks lost a verdict
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** the model of recovery, and shown on a cluster by an independent tester (a model).
 
 **How it showed.** One replica stayed off. Another, and the verdict's coordinator, started from snapshots of a moment before. The ledger served without the verdict, where 0.5.1 waited.

@@ -1,5 +1,7 @@
 # `backup --survivor` kept a longer log that the others had gone on without
 
+**Ended** in release 0.8.0, when [the proof was deleted](../committed-is-final.md). Survivors' applied entries never conflict: see `TestOfTwoSurvivorsTheOneWithTheVerdictIsReadAndNeitherIsShutOut`. They still can after [a rollback of most replicas that nobody noticed](rollback-of-every-node.md), so `backup` keeps its refusals, and their two tests now play that. The rest describes release 0.7.0.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** In both cases `backup` exited with 0, and a restore lacked five returned verdicts that a running survivor had.

@@ -1,5 +1,7 @@
 # A promotion that a proof gave up stopped the ledger
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** A replica got its vote while the coordinators were cut off. An old disk lost that entry, and a proof rightly went on. When the absent replica returned, nobody led again.

@@ -1,5 +1,7 @@
 # A new leader joined two logs in one backup
 
+**Ended** in release 0.8.0, when [the proof was deleted](../committed-is-final.md). Within an epoch no log parts from what has been shipped. The test is `TestTheBackupHasOneVerdictForAChallengeWhoseReplyWasLost`. The rest describes release 0.7.0.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** A proof gave up entries that a cut-off leader had shipped. After a later recovery, every verdict since had other claims.

@@ -1,5 +1,7 @@
 # A coordinator that was put back made a restore set aside its returned verdicts
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** a developer (a model), by reading [an earlier fix](stale-mark-sets-returned-verdicts-aside.md). Another confirmed it in a test. No release had it.
 
 **How it showed.** A coordinator returned verdicts, the leader died, and the rest went on by a proof. The coordinator then started on an old credentials folder. A restore from the old leader set aside verdicts that it had applied.

@@ -1,5 +1,7 @@
 # A history that a restore had replaced went on
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** The large side of a partition lost power, and the ledger was restored on the small one. The large side returned while still cut off, and served reads without the new verdicts.

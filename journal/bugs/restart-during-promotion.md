@@ -1,5 +1,7 @@
 # A restart during a promotion stopped the ledger
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** One replica was dead, and a second restarted just as the first one's successor had caught up.

@@ -1,5 +1,7 @@
 # A restart beside a dead replica stops the ledger if a coordinator is dead or restarts too
 
+**Ended** in release 0.8.0, when [the proof was deleted](../committed-is-final.md). No restart depends on a coordinator. When most replicas stop at once, the rest wait for every voter, as `TestWhenMostReplicasStopTheLedgerWaitsForEveryVoter` shows. The rest describes release 0.7.0.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** In `coordinator-beside-the-other-replica` a coordinator's process restarted while the ledger was stopped. In `removed-coordinator-awaited` a dead coordinator was started then. Neither ledger resumed, though every disk was whole.

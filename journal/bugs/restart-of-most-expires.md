@@ -1,5 +1,7 @@
 # Open challenges expired though one replica and the coordinators ran
 
+**A known cost** since release 0.8.0, when [the proof was deleted](../committed-is-final.md). Open challenges expire whenever most replicas restart together, as `TestRandomRestartsOfAllButOneVoterExpireOpenChallenges` shows. The rest describes release 0.7.0.
+
 **Found by** an independent tester (a model), with a record of clients' requests.
 
 **How it showed.** Four of five replicas were restarted under light load on busy cores, and a new epoch often began.

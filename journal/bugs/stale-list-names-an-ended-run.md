@@ -1,5 +1,7 @@
 # A proof waited for a process that only an old list named
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), who was asked to break [the binding proof](../binding-proof.md).
 
 **How it showed.** One replica was dead. While one coordinator was cut off, another restarted. A second replica then restarted, the cut healed, and the ledger stayed stopped.

@@ -1,5 +1,7 @@
 # One coordinator's old mark made a restore set aside returned verdicts
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster, in [a fix for given-up verdicts](given-up-verdict-restored.md). No release had it.
 
 **How it showed.** One coordinator was away while another returned 30 verdicts. The leader died, and the rest went on by a proof. They were then lost with the second coordinator. A restore from the old leader set aside verdicts that it had applied.

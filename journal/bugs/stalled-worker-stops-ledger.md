@@ -1,5 +1,7 @@
 # A worker that read a given-up entry stopped the ledger
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** an independent tester (a model), on a cluster.
 
 **How it showed.** A commit reached a coordinator's worker, but no coordinator. The leader died, and the follower with that entry was put back. A proof rightly went on. The worker then showed its mark, and the ledger stopped as rolled back. No answer was wrong.

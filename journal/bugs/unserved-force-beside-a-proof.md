@@ -1,5 +1,7 @@
 # A force that no coordinator had seen did not stop a proof
 
+**Superseded** in release 0.8.0, when [the proof was deleted](../committed-is-final.md), with its tests.
+
 **Found by** the model of recovery. It was not played on a cluster.
 
 **How it showed.** Two replicas were forced while no coordinator could reach them. One was then put back to before the force, and went on with the third by a proof. What they returned is not in the forced history, which is the later.

@@ -1,5 +1,7 @@
 # Verifiers that changed sides within a second vouched for two ledgers
 
+**Ended** in release 0.8.0, when [the proof was deleted](../committed-is-final.md). A copy of a replica with only a bare majority never takes part, whatever the coordinators say. The test is `TestATwinDoesNotServeBesideACopyOfACoordinator`. The rest describes release 0.7.0.
+
 **Found by** the developer (a model) of [the binding proof](../binding-proof.md), by reasoning. It was not played on a cluster.
 
 **How it would show.** A replica and a coordinator both run twice, in a partition. One run of the coordinator promises with most verifiers in reach. They then change sides, and the other run starts on their word. Both return verdicts.
