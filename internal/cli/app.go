@@ -22,6 +22,8 @@ type app struct {
 	cells, cell string
 	// data is the index, or the folder of them, of the commands that prove.
 	data string
+	// line is the whole command line.
+	line []string
 }
 
 // addFlags leaves the environment out of the flags' defaults, which help prints.

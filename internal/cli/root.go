@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -38,7 +39,7 @@ Exit codes:
 		SilenceUsage:  true,
 
 		PersistentPreRunE: func(cmd *cobra.Command, args []string) error {
-			if err := refuseEmptyFlags(cmd, args); err != nil {
+			if err := cmp.Or(refuseRepeatedFlags(cmd, a.line), refuseEmptyFlags(cmd, args)); err != nil {
 				return err
 			}
 			return a.chooseCell(cmd)
@@ -115,7 +116,7 @@ func parent(use, short string, commands ...*cobra.Command) *cobra.Command {
 
 // Run carries out one command line and returns its exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := new(app).root()
+	root := (&app{line: args}).root()
 	root.SetArgs(append([]string{}, args...)) // given nil, cobra reads os.Args
 	root.SetIn(stdin)
 	root.SetOut(stdout)
