@@ -20,6 +20,9 @@ The store is required, since the default was the unsafe choice. A caller that wa
 - In JavaScript a database's result is truthy even if it changed no row. `swap` must give a boolean, or the check fails.
 - A token that returns to an earlier value would fool a swap. Only the empty one can, when the tenant empties the store, and then there is nothing to compare with.
 
+**A trial.** The guide's SQL and its store, taken from the page, ran on PostgreSQL 15 with a real cluster and Node's session. Two devices 21 km apart ended their checks together, 20 times.
+One was `near` and the other `impossible_travel` each time. With no store both were `near` each time. A subject with no row failed after one check.
+
 A session also asked again without `previous` after `conflict`, for a cluster at version 1. That is gone with those clusters.
 
 **Left.** An overtaken pass whose repeat fails is never compared, and passes no wager. A `swap` that is not atomic cannot be told from one that is.

@@ -38,7 +38,7 @@ const (
 var knownMembers = listMembers(map[memberKind]string{
 	label: `name title description source sourceurl generator attribution author owner publisher creator provider contact credits keywords
 		copyright copyrighturl licence license licenceurl licenseurl url href self language
-		id fid objectid uuid @id fips geoid $schema version api query status proj4
+		id fid objectid uuid @id @type fips geoid $schema version api query status proj4
 		generated timestamp time date year vintage created updated modified
 		xycoordinateresolution zcoordinateresolution geometryname conformsto featuretype geometrydimension stacversion stacextensions collection`,
 	setting: strings.Join(otherCRSMembers, " ") + ` bbox bounds boundingbox center centre centroid

@@ -61,7 +61,7 @@ func (p *page) addFlag(path string, value jsontext.Value) bool {
 
 // harmlessRelations are those of links that lead to no other page. So are all that begin with ogcRelations.
 var harmlessRelations = strings.Fields(`self alternate canonical collection root parent up item describedby license enclosure profile
-	type about via service-desc service-doc`)
+	type about via service-desc service-doc conformance data items queryables`)
 
 const ogcRelations = "http://www.opengis.net/def/rel/"
 
