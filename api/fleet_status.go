@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// ServerState is where a server stands. It is in exactly one state.
+// ServerState is where a server stands. It is in exactly one state. A statement uses the same names for what was measured: see Times.
 type ServerState string
 
 // The states.
 const (
 	// StateConfirmed means proven inside the promised region within the last two intervals.
 	StateConfirmed ServerState = "confirmed"
-	// StateOutside means proven outside it.
+	// StateOutside means REJECTED, and not confirmed since.
 	StateOutside ServerState = "outside"
 	// StateUnconfirmed means flagged for a sign that it, or some of its data, is not at its stated site.
 	StateUnconfirmed ServerState = "unconfirmed"

@@ -3615,7 +3615,7 @@ components:
         text: {type: string}
         token: {type: string, description: 'A JWT of the type regioncheck-statement+jwt, whose claims are a Statement.'}
     Statement:
-      description: The service's account of where a group of servers stood, from `from` until just before `to`.
+      description: The service's account of what it measured of a group of servers, from `from` until just before `to`.
       type: object
       required: [iss, version, tenant, from, to, signed_at, speed, checkpoint, after, last, state_ms, servers, incidents, outages,
         unrecorded, borders, text_hash]
@@ -3627,6 +3627,7 @@ components:
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         signed_at: {type: string, format: date-time}
+        rules: {type: integer, description: 'It is 2 if only measurements are counted, outside counted_earlier. Releases up to 0.7.0 leave it out.'}
         speed: {type: number, description: The cluster's signal speed. One under 205 is a lab's.}
         checkpoint: {$ref: '#/components/schemas/Checkpoint'}
         after: {type: integer, format: int64, description: 'The period has the verdicts after this one, up to last.'}
@@ -3651,7 +3652,7 @@ components:
           type: array
           items: {$ref: '#/components/schemas/Outage'}
         counted_earlier:
-          description: The parts that release 0.5.1 or an earlier one counted, whose figures bugs may have made wrong.
+          description: The days that began before cluster version 4. Their states and incidents include alerts, which may have blamed a server for the service's faults.
           type: array
           items: {$ref: '#/components/schemas/Outage'}
         clock_steps:
@@ -3669,7 +3670,10 @@ components:
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
     StateTimes:
-      description: Milliseconds by state. A state with none is left out.
+      description: >-
+        Milliseconds by state. A state with none is left out. A verdict counts for two intervals. confirmed follows a CONFIRMED, which
+        with data must be of a clean slot, outside a REJECTED, and unprovable any other check. silent is the time with no verdict, for
+        whatever reason. Only days that were counted earlier have unconfirmed.
       type: object
       additionalProperties: {type: integer, format: int64}
     Gap:
@@ -3691,9 +3695,9 @@ components:
         number: {type: integer}
         at: {type: string, format: date-time}
         changed:
-          description: 'Missing for an erased server. return means that it was enrolled again, or got the label again.'
+          description: 'Missing for an erased server. return means that it was enrolled again, or got the label again, and join that it got a key, having had none.'
           type: array
-          items: {type: string, enum: [return, region, site, position, key, data, interval, expect_address, labels]}
+          items: {type: string, enum: [return, join, region, site, position, key, data, interval, expect_address, labels]}
     CommitmentUse:
       description: A commitment that a server had to prove.
       type: object
@@ -3709,9 +3713,14 @@ components:
       type: object
       required: [slots, slow, missed, unnoticed_percent]
       properties:
-        slots: {type: integer, description: 'Those that counted, with the slow and the missed.'}
-        slow: {type: integer}
-        missed: {type: integer}
+        slots: {type: integer, description: 'All that began in the row, but for any across midnight. Days that were counted earlier leave out those that were excused.'}
+        clean: {type: integer, description: Those in which a verifier that was fixed beforehand signed that it got no slow answer.}
+        slow: {type: integer, description: Those that had a verdict and were not clean.}
+        missed: {type: integer, description: 'Those that had none, or that an edit or the end of the period cut short.'}
+        unnoticed_per_mille: {type: integer, description: The same as unnoticed_percent in thousandths. Missing for days that were counted earlier.}
+        unclean_runs: {type: integer, description: 'The runs of 18 slots or more with none clean. If there are any, the longest is given.'}
+        longest_unclean_from: {type: string, format: date-time}
+        longest_unclean_ms: {type: integer, format: int64}
         unnoticed_percent: {type: integer, description: 'How much of the data its host could have kept far outside throughout, and still got this row.'}
     ServerStatement:
       description: 'A server''s time under one enrolment, site and interval.'
@@ -3731,11 +3740,14 @@ components:
         proof: {$ref: '#/components/schemas/Proof'}
         state_ms: {$ref: '#/components/schemas/StateTimes'}
         flagged_ms: {type: integer, format: int64}
+        max_km_outside:
+          description: 'The least distance beyond the border that a check signed, on the day with checks on which that was greatest. Missing if none was signed then.'
+          type: integer
         checks: {type: integer, description: Leaves out follow-ups.}
         confirmed: {type: integer}
         challenge: {$ref: '#/components/schemas/ChallengeID', description: 'Its last confirmation in the period, if that is cited.'}
     Incident:
-      description: The time for which one server was flagged for one cause, on one day or on several running.
+      description: 'What verdicts proved against one server, on one day or on several running: outside, not_at_site or two_places. In days that were counted earlier it can be any flag.'
       type: object
       required: [server, enrolment, state, from, to, lasted_ms, stretches]
       properties:
@@ -3748,13 +3760,15 @@ components:
         lasted_ms: {type: integer, format: int64}
         stretches: {type: integer}
         challenge:
-          description: 'If it is cited, the REJECTED that put the server outside, or else its last verdict at from.'
+          description: 'If it is cited, a verdict that proved it.'
           $ref: '#/components/schemas/ChallengeID'
     BorderUse:
       description: A version of a region that the tenant's servers were checked against, first at from and last at to.
       type: object
       required: [region, hash, from, to]
       properties:
+        owner: {type: string, enum: [shared, tenant], description: Who drew it. Missing in statements of releases up to 0.7.0.}
+        within: {$ref: '#/components/schemas/Circle', description: It holds all of the region.}
         region: {type: string}
         hash: {type: string}
         from: {type: string, format: date-time}

@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 const (
 	// StatementType is the typ of a statement's token.
@@ -9,6 +12,9 @@ const (
 	// have been enrolled all day as they were at its end. Version 2 has no edits, and in it an edit could clear a flag.
 	// Version 3 has no edits in gaps, and in it a confirmation could outlast its commitment, border or interval.
 	StatementVersion = 4
+
+	// UncleanRun is how many slots in a row with none clean a statement points out.
+	UncleanRun = 18
 
 	// StatementTitle is the first line of its text.
 	StatementTitle = "RESIDENCY STATEMENT"
@@ -43,7 +49,8 @@ type SignedStatement struct {
 	Token string `json:"token"`
 }
 
-// Statement is the service's account of where a group of servers stood, from From until just before To.
+// Statement is the service's account of what it measured of a group of servers, from From until just before To. It does not
+// say whose fault it was that a verdict was missing, or proved nothing.
 type Statement struct {
 	Issuer   string    `json:"iss"`
 	Version  int       `json:"version"`
@@ -52,6 +59,8 @@ type Statement struct {
 	From     time.Time `json:"from"`
 	To       time.Time `json:"to"`
 	SignedAt time.Time `json:"signed_at"`
+	// Rules is 2 if the statement counts only measurements, outside CountedEarlier. Releases up to 0.7.0 leave it out.
+	Rules int `json:"rules,omitzero"`
 	// Speed is the cluster's signal speed. One under LeastSpeed is a lab's.
 	Speed float64 `json:"speed"`
 	// Checkpoint is of the tenant's log at SignedAt. The period has its verdicts after After, up to Last.
@@ -74,15 +83,17 @@ type Statement struct {
 	// Incidents are the gravest, and MoreIncidents counts the rest.
 	Incidents     []Incident `json:"incidents"`
 	MoreIncidents int        `json:"more_incidents,omitzero"`
-	Outages       []Outage   `json:"outages"`
+	// Outages are those that the service noticed. No figure depends on them, outside CountedEarlier.
+	Outages []Outage `json:"outages"`
 	// Unrecorded are the parts of the period of which the service has no account: it watched none of the tenant's
 	// servers, or a restore removed their verdicts before they were counted.
 	Unrecorded []Outage `json:"unrecorded"`
-	// CountedEarlier are the parts that release 0.5.1 or an earlier one counted, whose figures bugs may have made wrong.
+	// CountedEarlier are the days that began before cluster version 4. Their figures are repeated as they were counted: the
+	// states and incidents include alerts, which may have blamed a server for the service's faults.
 	CountedEarlier []Outage `json:"counted_earlier,omitzero"`
 	// ClockSteps are the settings of the service's clocks. Dates are as those showed, and lengths are true all the same.
 	ClockSteps []ClockStep `json:"clock_steps,omitzero"`
-	// CitesOnlyPeriod says that incidents too cite only verdicts that are dated in the period. It is set unless any part is CountedEarlier.
+	// CitesOnlyPeriod says that incidents too cite only verdicts that are dated in the period. It is set unless a release up to 0.5.1 counted any part.
 	CitesOnlyPeriod bool        `json:"cites_only_period,omitzero"`
 	Borders         []BorderUse `json:"borders"`
 	// TextHash is the SHA-256 of the statement's text, in hexadecimal.
@@ -97,9 +108,12 @@ type ClockStep struct {
 
 // Times says for how long one server, or the sum of several, stood where.
 type Times struct {
-	// StateMs leaves out the states with no time.
-	StateMs   map[ServerState]int64 `json:"state_ms"`
-	FlaggedMs int64                 `json:"flagged_ms,omitzero"`
+	// StateMs leaves out the states with no time. A verdict counts for two intervals. StateConfirmed follows a CONFIRMED, which
+	// with data must be of a clean slot, StateOutside a REJECTED, and StateUnprovable any other check. StateSilent is the time with
+	// no verdict, for whatever reason. Only days that were counted earlier have StateUnconfirmed.
+	StateMs map[ServerState]int64 `json:"state_ms"`
+	// FlaggedMs is the time of the incidents.
+	FlaggedMs int64 `json:"flagged_ms,omitzero"`
 }
 
 // Gap is a time in which a server was not enrolled, or did not have the statement's label.
@@ -118,7 +132,7 @@ type Edit struct {
 	Server string    `json:"server"`
 	Number int       `json:"number"`
 	At     time.Time `json:"at"`
-	// Changed names the settings: region, site, position, key, data, interval, expect_address, labels or EditReturn.
+	// Changed names the settings: region, site, position, key, data, interval, expect_address, labels, EditJoin or EditReturn.
 	// It is empty for an erased server.
 	Changed []string `json:"changed,omitzero"`
 }
@@ -126,6 +140,9 @@ type Edit struct {
 // EditReturn says that a server was enrolled again, or got the statement's label again. Any other changes in that Edit
 // are those since its Gap began.
 const EditReturn = "return"
+
+// EditJoin says that a server which had no key got one, as when its agent first joins.
+const EditJoin = "join"
 
 // CommitmentUse is a commitment that a server had to prove, from From until To.
 type CommitmentUse struct {
@@ -140,12 +157,21 @@ type CommitmentUse struct {
 
 // Sampling says how closely a server's data was watched.
 type Sampling struct {
-	// Slots are those that counted, and include the Slow and the Missed.
+	// Slots are all that began in the row's time, but for any across midnight. One is Clean if a verifier that was fixed
+	// beforehand signed that it got no slow answer, Slow if it had a verdict that was not clean, and otherwise Missed. So is one that
+	// an edit or the period's end cut short. Days that were counted earlier have no Clean, and leave out the slots that were excused.
 	Slots  int `json:"slots"`
+	Clean  int `json:"clean,omitzero"`
 	Slow   int `json:"slow"`
 	Missed int `json:"missed"`
 	// UnnoticedPercent is how much of the data its host could have kept far outside throughout, and still got this row.
-	UnnoticedPercent int `json:"unnoticed_percent"`
+	// UnnoticedPerMille is the same in thousandths, and is missing for days that were counted earlier.
+	UnnoticedPercent  int `json:"unnoticed_percent"`
+	UnnoticedPerMille int `json:"unnoticed_per_mille,omitzero"`
+	// UncleanRuns counts the runs of UncleanRun slots or more with none clean. If there are any, the longest is given.
+	UncleanRuns        int       `json:"unclean_runs,omitzero"`
+	LongestUncleanFrom time.Time `json:"longest_unclean_from,omitzero"`
+	LongestUncleanMs   int64     `json:"longest_unclean_ms,omitzero"`
 }
 
 // ServerStatement is a server's time under one enrolment, site, interval and commitment.
@@ -166,6 +192,9 @@ type ServerStatement struct {
 	// Sampling comes with a proof of data.
 	Sampling *Sampling `json:"sampling,omitzero"`
 	Times
+	// MaxKmOutside is the least distance beyond the border that a check signed, on the day on which that was greatest. Days without
+	// checks are left out. It is missing if some day's checks signed none.
+	MaxKmOutside *int `json:"max_km_outside,omitzero"`
 	// Checks and Confirmed leave out follow-ups.
 	Checks    int `json:"checks"`
 	Confirmed int `json:"confirmed"`
@@ -173,7 +202,8 @@ type ServerStatement struct {
 	Challenge string `json:"challenge,omitzero"`
 }
 
-// Incident is the time for which one server was flagged for one cause, on one day or on several running.
+// Incident is what verdicts proved against one server, on one day or on several running: StateOutside, or with no length
+// CauseNotAtSite or CauseTwoPlaces. In days that were counted earlier it can be any flag.
 type Incident struct {
 	Server    string      `json:"server"`
 	Enrolment string      `json:"enrolment"`
@@ -184,7 +214,7 @@ type Incident struct {
 	To        time.Time `json:"to"`
 	LastedMs  int64     `json:"lasted_ms"`
 	Stretches int       `json:"stretches"`
-	// Challenge, if it is cited, names a REJECTED that put the server outside, or else its last verdict at From.
+	// Challenge, if it is cited, names a verdict that proved it. For an alert, it names the last verdict at From.
 	Challenge string `json:"challenge,omitzero"`
 }
 
@@ -195,4 +225,34 @@ type BorderUse struct {
 	Hash   string    `json:"hash"`
 	From   time.Time `json:"from"`
 	To     time.Time `json:"to"`
+	// Owner is missing in statements of releases up to 0.7.0.
+	Owner BorderOwner `json:"owner,omitzero"`
+	// Within is a circle that holds all of the region, unless a recovery has lost its border.
+	Within *Circle `json:"within,omitzero"`
 }
+
+// Describe says whose the border is and where it lies, as a sentence without its full stop.
+func (b *BorderUse) Describe() string {
+	text := b.Region + " may have been drawn by the tenant"
+	switch b.Owner {
+	case SharedBorder:
+		text = b.Region + " is the operator's, for all tenants"
+	case TenantsBorder:
+		text = b.Region + " is the tenant's own border, whatever its name"
+	}
+	if b.Within != nil {
+		text += fmt.Sprintf(", and lies within %.0f km of latitude %.2f, longitude %.2f", b.Within.RadiusKm, b.Within.Centre.Lat, b.Within.Centre.Lon)
+	}
+	return text
+}
+
+// BorderOwner says who drew a border.
+type BorderOwner string
+
+// The owners.
+const (
+	// SharedBorder is one that the service's operator has given to all tenants under that name.
+	SharedBorder BorderOwner = "shared"
+	// TenantsBorder is the tenant's own, whatever it is called.
+	TenantsBorder BorderOwner = "tenant"
+)

@@ -6,7 +6,7 @@ groups:
         expr: regioncheck_fleet_server_flagged{state="outside"} == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.server }} at {{ $labels.site }} is proven to be outside {{ $labels.region }}."
+          summary: "{{ $labels.server }} at {{ $labels.site }} was proven outside {{ $labels.region }}, and has not been confirmed since."
       - alert: ServerNotAtItsSite
         expr: regioncheck_fleet_server_flagged{cause="not_at_site"} == 1
         labels: {severity: page}
@@ -33,7 +33,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} agents at {{ $labels.site }} have stopped checking."
+          summary: "{{ $value }} servers at {{ $labels.site }} have no verdict. Their agents, the network or the service may be the cause."
       - alert: ServersUnprovableAtAProvableSite
         expr: |
           regioncheck_fleet_servers{state="unprovable"} > 0

@@ -198,6 +198,9 @@ func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*
 	if err == nil {
 		err = checkStatement(s, text, summary, verdicts, options.Lab)
 	}
+	if err == nil {
+		err = checkBorders(s, options.Borders)
+	}
 	if err == nil && s.To.Before(options.Until) {
 		err = fmt.Errorf("its period ends at %s, before %s", s.To.Format(time.RFC3339), options.Until.Format(time.RFC3339))
 	}
@@ -227,6 +230,43 @@ func checkStatement(s *api.Statement, text []byte, extract *Summary, verdicts ma
 	}
 	if len(uncited) > 0 {
 		return fmt.Errorf("its evidence has verdicts that it does not cite, such as %s", slices.Min(slices.Collect(maps.Keys(uncited))))
+	}
+	return nil
+}
+
+// A BorderPin is a border that a statement may use for a region.
+type BorderPin struct {
+	Region string
+	// Version is its hash in hexadecimal, or api.SharedBorder for any that the operator has shared under that name.
+	Version string
+}
+
+// ParseBorderPin reads REGION=HASH or REGION=shared.
+func ParseBorderPin(text string) (BorderPin, error) {
+	region, version, _ := strings.Cut(strings.TrimSpace(text), "=")
+	pin := BorderPin{region, strings.ToLower(version)}
+	hash, err := hex.DecodeString(pin.Version)
+	if region == "" || pin.Version != string(api.SharedBorder) && (err != nil || len(hash) != sha256.Size) {
+		return pin, fmt.Errorf("the border %.100q must be REGION=shared, or REGION= and the 64 digits of a version's hash", text)
+	}
+	return pin, nil
+}
+
+// checkBorders requires a pin for every border and every server's region, if there are any. Or a tenant could use another name.
+func checkBorders(s *api.Statement, pins []BorderPin) error {
+	if len(pins) == 0 {
+		return nil
+	}
+	for _, use := range s.Borders {
+		shared := use.Owner == api.SharedBorder && slices.Contains(pins, BorderPin{use.Region, string(api.SharedBorder)})
+		if !shared && !slices.Contains(pins, BorderPin{use.Region, use.Hash}) {
+			return fmt.Errorf("it uses the border %s=%s, which is not one of those given: %s", use.Region, use.Hash, use.Describe())
+		}
+	}
+	for _, server := range s.Servers {
+		if !slices.ContainsFunc(pins, func(pin BorderPin) bool { return pin.Region == server.Region }) {
+			return fmt.Errorf("%s is promised to the region %q, for which no border was given", server.Name, server.Region)
+		}
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type VerifyOptions struct {
 	Complete bool
 	// Until, if set, is Complete, and also refuses a file that ends before then. Nothing in a file shows that it is the latest.
 	Until time.Time
+	// Borders, if there are any, are all that a statement may use. Only VerifyStatement reads them.
+	Borders []BorderPin
 	// Lab accepts verdicts from a slowed map.
 	Lab bool
 	// Progress, if set, is told the last sequence number checked.

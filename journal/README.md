@@ -150,6 +150,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A time that never steps](steady-time.md)
 - [One server's state as a pure fold](server-fold.md)
 - [The service's own faults](own-faults.md)
+- [A statement signs measurements, and never blame](measured-statements.md)
 - [One way to outlast a restore](one-way-to-outlast.md)
 - [Numbers that jump after a cold start](jumping-numbers.md)
 - [Input that a reader does not use](unread-input.md)

@@ -1,5 +1,7 @@
 # Catching a host that has moved a little
 
+**Partly superseded.** [Statements now sign only measurements](measured-statements.md). The score only raises an alert, and no slot is excused.
+
 Release 0.2.0 confirmed a host that had moved a tenth of its data 17 times in 18. Verifiers threw slow answers away, and an agent
 could submit only its best try: one that had moved a fifth took 107 challenges for 8 confirmations. A host that kept only the zeros
 of a disk image passed 18 checks of 18.

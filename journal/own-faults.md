@@ -1,5 +1,7 @@
 # The service's own faults
 
+**Superseded.** [Statements now sign only measurements](measured-statements.md). Of all below, only the record of uptime is left, and it only mutes alerts.
+
 ## The problem
 
 A tester (a model) found four ways in which the service failed an honest server and signed that against its host: an expired certificate,

@@ -17,7 +17,7 @@ func (a *app) fleetStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement --from DATE",
 		Short: "Print a signed residency statement for a period, with its evidence",
-		Long: `Print a signed residency statement: each server's time in each state, the incidents, the edits,
+		Long: `Print a signed residency statement: what was measured of each server, the incidents, the edits,
 the service's outages and the borders used. It is text for a person, and 'regioncheck verify' checks it offline.
 It covers whole days in UTC, or ends now. With --json it prints only the facts, unsigned.`,
 		Example: `  regioncheck fleet statement --from 2027-01-01 --to 2027-02-01 --label acme > acme-january.txt`,
@@ -79,6 +79,12 @@ func writeCheckedStatement(w io.Writer, checked *evidence.CheckedStatement) {
 	fmt.Fprintf(w, "The cited verdicts are in that log, and were judged again: %d CONFIRMED, %d INCONCLUSIVE and %d REJECTED.\n",
 		checked.Cited[api.Confirmed], checked.Cited[api.Inconclusive], checked.Cited[api.Rejected])
 	fmt.Fprintln(w, "The times, the counts and that no incident is missing are the service's signed word. They were not checked.")
+	for _, border := range s.Borders {
+		fmt.Fprintf(w, "The border %s. Its hash is %s.\n", border.Describe(), border.Hash)
+	}
+	if s.Rules == 0 {
+		fmt.Fprintln(w, "A release before 0.8.0 signed it. Its states and incidents include alerts, which may blame a server for a fault of the service.")
+	}
 	if s.Version < 3 {
 		fmt.Fprintln(w, "A release before 0.4.0 signed it. There an edit of a server could clear its flags, and edits were not listed.")
 	}

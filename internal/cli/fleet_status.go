@@ -25,7 +25,7 @@ func (a *app) fleetStatusCommand() *cobra.Command {
 		Long: `Show each site's servers by state, and list those that need attention.
 
   confirmed    proven inside the promised region within the last two intervals
-  outside      proven outside it
+  outside      REJECTED, and not confirmed since
   unconfirmed  not confirmed, with round trips that its stated site does not explain
   unprovable   not confirmed, through no fault of the server that can be seen
   silent       no verdict for two intervals in which the service worked, or none yet

@@ -16,7 +16,7 @@ import (
 
 func (a *app) verifyCommand() *cobra.Command {
 	var options evidence.VerifyOptions
-	var keptFiles, proofFiles []string
+	var keptFiles, proofFiles, borders []string
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check an export, an extract or a statement with no access to the service",
@@ -28,7 +28,8 @@ With - the export is read from standard input. The exit code is 3 if it does not
 		Example: `  regioncheck verify history.jsonl --key ed25519:6kzD…
   regioncheck verify history.jsonl --key ed25519:6kzD… --kept verdict.json
   regioncheck verify tuesday.jsonl --key ed25519:6kzD… --after 812 --kept monday.jsonl
-  regioncheck verify alice.jsonl --key ed25519:6kzD… --kept monday.jsonl --proof proof.json`,
+  regioncheck verify alice.jsonl --key ed25519:6kzD… --kept monday.jsonl --proof proof.json
+  regioncheck verify acme-january.txt --key ed25519:6kzD… --border DE=shared`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			for _, file := range keptFiles {
@@ -44,6 +45,13 @@ With - the export is read from standard input. The exit code is 3 if it does not
 					return err
 				}
 			}
+			for _, text := range borders {
+				pin, err := evidence.ParseBorderPin(text)
+				if err != nil {
+					return usageErrorf("--border: %v", err)
+				}
+				options.Borders = append(options.Borders, pin)
+			}
 			return a.verify(cmd, args[0], options)
 		},
 	}
@@ -51,6 +59,7 @@ With - the export is read from standard input. The exit code is 3 if it does not
 	flags.StringVar(&options.AuditKey, "key", "", "the cluster's audit key, got from its operator and not from the export")
 	flags.StringArrayVar(&keptFiles, "kept", nil, "file with another export, a checkpoint, a verdict or a head, that this one must agree with; may be repeated")
 	flags.StringArrayVar(&proofFiles, "proof", nil, "file from 'regioncheck audit prove' that links it to a kept one; may be repeated")
+	flags.StringArrayVar(&borders, "border", nil, "refuse a statement that uses any border but these: REGION=shared or REGION=HASH; may be repeated")
 	flags.Uint64Var(&options.After, "after", 0, "accept an export that starts after this sequence number")
 	flags.BoolVar(&options.AllowIncomplete, "allow-incomplete", false, "accept an extract that may lack verdicts, such as one made by 0.5.1 or earlier")
 	flags.BoolVar(&options.Complete, "complete", false, "also refuse the export of a single verdict")
@@ -75,6 +84,8 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 	text := bufio.NewReader(export)
 	if opening, _ := text.Peek(32); evidence.IsStatement(opening) {
 		checked, err = verifyStatement(cmd.Context(), text, options)
+	} else if len(options.Borders) > 0 {
+		return usageErrorf("--border is only for a statement, and this file is not one")
 	} else {
 		summary, err = evidence.Verify(cmd.Context(), text, options)
 	}

@@ -26,7 +26,6 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
-	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -61,9 +60,6 @@ type Config struct {
 	Roster  Roster
 	Reach   *reach.Monitor
 	Metrics prometheus.Registerer
-	// ServerSubmits, if set, is told of each sound first submission of a watched server's check. What it returns is given the
-	// answer's error, if it comes to an answer. Neither may block.
-	ServerSubmits func(*challenge.Challenge) func(error)
 }
 
 // Coordinator is safe for concurrent use.

@@ -14,11 +14,6 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// An ElsewhereError is the refusal of work that another coordinator is known to be able to do.
-type ElsewhereError struct{ error }
-
-func (e ElsewhereError) Unwrap() error { return e.error }
-
 // Sight returns the verifiers that this coordinator can use, for comparison with the others.
 func (c *Coordinator) Sight(ready bool) reach.Sight {
 	f, err := c.currentFleet()
@@ -53,7 +48,7 @@ func (c *Coordinator) elsewhere(plan *plan, ask *api.Ask) error {
 			return 0, peer.CanUse(plan.candidates[i].Listing.Verifier, !lacks(i))
 		})
 		if err == nil && slices.ContainsFunc(picked, lacks) {
-			return ElsewhereError{web.Unavailable(fmt.Sprintf("this coordinator cannot use verifiers that the region needs, but %s can", peer.Name))}
+			return web.Unavailable(fmt.Sprintf("this coordinator cannot use verifiers that the region needs, but %s can", peer.Name))
 		}
 	}
 	return nil
@@ -86,7 +81,7 @@ func (c *Coordinator) countedElsewhere(rec *record.Record) error {
 			}
 		}
 		if lostHere && !lostThere {
-			return ElsewhereError{web.Unavailable(fmt.Sprintf("this coordinator does not hear some verifiers that reported, but %s does", peer.Name))}
+			return web.Unavailable(fmt.Sprintf("this coordinator does not hear some verifiers that reported, but %s does", peer.Name))
 		}
 	}
 	return nil

@@ -15,7 +15,6 @@ import (
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
-	"regioncheck/internal/protocol/record"
 )
 
 // owedRate is how often a second an agent may try for a challenge that it is owed. An honest one pauses for longer.
@@ -66,19 +65,12 @@ func (c *Coordinator) IssueForServer(ctx context.Context, tenant string, ask *Se
 	}
 	a.slotMs = ask.Slot.IssuedMs
 	a.fresh = ask.Slot.FreshSeconds
-	issued, err = c.issueOnCore(ctx, longTurnWait, a, func(a *admitted) (*api.Challenge, error) {
+	return c.issueOnCore(ctx, longTurnWait, a, func(a *admitted) (*api.Challenge, error) {
 		if a.now.Epoch != ask.Slot.Epoch || a.plan.speed != ask.Slot.Speed {
 			return nil, web.Unavailable("the terms of this slot's challenge have just changed")
 		}
 		return c.issue(a)
 	})
-	if err != nil {
-		return nil, err
-	}
-	for _, target := range issued.Verifiers {
-		c.Reach.Attend(target.ID)
-	}
-	return issued, nil
 }
 
 func (c *Coordinator) borderOfServer(ctx context.Context, tenant string, ask *ServerAsk) (*catalog.Shape, error) {
@@ -91,22 +83,11 @@ func (c *Coordinator) borderOfServer(ctx context.Context, tenant string, ask *Se
 	return c.Catalog.Shape(ctx, tenant, ask.Slot.Border)
 }
 
-// tellOf tells ServerSubmits of the first submission of a challenge that was owed, unless its reports are malformed.
-func (c *Coordinator) tellOf(s *submitting) (answered func(error)) {
-	if c.ServerSubmits == nil || !wasOwed(&s.terms.Terms) {
-		return nil
-	}
-	if _, err := record.New(s.terms, s.Reports); err != nil {
-		return nil
-	}
-	return c.ServerSubmits(&s.terms)
-}
-
 // owedAccount is no tenant's name.
 func owedAccount(tenant string) string { return tenant + "/servers" }
 
 // repeatMark begins the random bytes of a server's challenge that was not owed, so that its token says so in a form that
-// every release can open. A host could otherwise save up repeats, and submit them at once to earn an excuse.
+// every release can open. A host could otherwise save up repeats, and submit them at once from its servers' share.
 const repeatMark = 0xff
 
 // markRepeat is for a challenge with random bytes, which has drawn on an account.

@@ -277,33 +277,8 @@ func TestASlotKeepsItsIDWhenTheBorderAndTheTenantChange(t *testing.T) {
 	assert.Equal(t, api.CodeUnavailable, codeOf(err), "in another epoch it would have another id")
 }
 
-func TestOnlyAServersFirstSoundSubmissionIsReported(t *testing.T) {
+func TestAServersRepeatLeavesTheShareOfTheChecksThatAreOwed(t *testing.T) {
 	r := newRig(t)
-	var answers []error
-	r.ServerSubmits = func(*challenge.Challenge) func(error) {
-		return func(err error) { answers = append(answers, err) }
-	}
-	issued, _ := r.slot(time.Now().UnixMilli())
-	_, err := r.Submit(t.Context(), &api.Submission{Token: issued.Token, Reports: [][]byte{{0}}})
-	require.Equal(t, api.CodeBadReport, codeOf(err))
-	r.ledger.revokedRev.Store(1)
-	_, failure := r.Submit(t.Context(), &api.Submission{Token: issued.Token})
-	require.Error(t, failure)
-	r.ledger.revokedRev.Store(0)
-	for _, submission := range []*api.Submission{{Token: issued.Token}, {Token: issued.Token}, r.measure()} {
-		_, err := r.Submit(t.Context(), submission)
-		require.NoError(t, err)
-	}
-	assert.Equal(t, []error{failure, nil}, answers)
-}
-
-func TestAServersRepeatIsOwedNoVerdictAndLeavesTheShareOfThoseThatAre(t *testing.T) {
-	r := newRig(t)
-	told := false
-	r.ServerSubmits = func(*challenge.Challenge) func(error) {
-		told = true
-		return nil
-	}
 	for owed, account := range map[bool]string{true: owedAccount(northline), false: northline} {
 		ask := r.slotAsk(0)
 		ask.Data, ask.Slot, ask.Owed = "", nil, owed
@@ -312,9 +287,5 @@ func TestAServersRepeatIsOwedNoVerdictAndLeavesTheShareOfThoseThatAre(t *testing
 		terms, err := challenge.Open(issued.Token, r.Keys.SealKey)
 		require.NoError(t, err)
 		assert.Equal(t, account, accountOf(&terms.Terms))
-		told = false
-		_, err = r.Submit(t.Context(), &api.Submission{Token: issued.Token})
-		require.NoError(t, err)
-		assert.Equal(t, owed, told)
 	}
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -34,8 +33,6 @@ type submitting struct {
 	save       *pending
 	clock      *ledgerClock
 	staged     time.Time // when its latest stage ended
-	// answered, if set, is told how a watched server's submission ended.
-	answered func(error)
 }
 
 // pending is a submission on its way to the ledger. It outlives its callers.
@@ -148,7 +145,6 @@ func (c *Coordinator) route(s *submitting, nowMs int64, clock *ledgerClock) bool
 	s.catalogRev, s.clock = c.Keys.CatalogRev.Load(), clock
 	switch err := c.open(s); {
 	case err == nil && c.isFirst(s, nowMs):
-		s.answered = c.tellOf(s)
 		if c.beginAtOnce(s) {
 			return true
 		}
@@ -269,9 +265,6 @@ func (c *Coordinator) sign(s *submitting) (*api.Verdict, error) {
 
 func (c *Coordinator) answer(s *submitting, signed *api.Verdict, err error) {
 	c.metrics.countSubmission(time.Since(s.Arrived), err)
-	if s.answered != nil {
-		s.answered(cmp.Or(s.Context.Err(), err))
-	}
 	if errors.Is(err, errRepeats) {
 		s.RefuseLate(err, repeatPause+rand.N(repeatPause)) // It is spread, or the caller's requests would come in waves.
 	} else {

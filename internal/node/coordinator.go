@@ -216,8 +216,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	ready := func() error { return n.ready(ctx) }
 
 	checks.Mount(router, ready)
-	servers := watch.New(watch.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Keys: p.ring, Log: n.Log, Probe: n.probe, Entrances: entrances{p.catalog, n}})
-	checks.ServerSubmits = servers.Submits
+	servers := watch.New(watch.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Keys: p.ring, Log: n.Log, Probe: n.probe})
 	servers.MountAgents(router)
 	go servers.RunBesideChecks(ctx)
 	go checks.KeepWarm(ctx)

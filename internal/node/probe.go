@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,49 +10,20 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 
-	"regioncheck/api"
 	"regioncheck/internal/base/sockets"
-	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/cluster/enrol"
 )
 
 // probe makes an agent's first call to this coordinator's listener, and then to the public URL if it has one.
 //
-// --public-url is for an address that the coordinators cannot learn as an entrance, because their hosts do not have its name.
-// See journal/bugs/dead-balancer-blames-servers.md.
+// With --public-url, a failure of the load balancer is an outage, and raises no alert about each server. It is off by default, since
+// only the operator knows that address and whether coordinators can call it. See journal/measured-statements.md.
 func (n *node) probe(ctx context.Context) error {
 	if err := n.probeListener(ctx); err != nil || n.PublicURL == "" {
 		return err
 	}
 	return probeURL(ctx, n.PublicURL)
-}
-
-// entrances are the addresses under the names that the operator has given to a coordinator. A host controls none of them.
-type entrances struct {
-	catalog     *catalog.Catalog
-	coordinator *node
-}
-
-func (e entrances) Has(address string) bool {
-	own, found := enrol.Nodes.Get(e.catalog.Snapshot(), e.coordinator.id.Name)
-	return found && isEntrance(own.Spec, address)
-}
-
-func (entrances) Probe(ctx context.Context, address string) error {
-	return probeURL(ctx, "https://"+address)
-}
-
-func isEntrance(own api.NodeSpec, address string) bool {
-	called, err := url.Parse("https://" + address)
-	if err != nil || called.Host != address || strings.EqualFold(net.JoinHostPort(called.Hostname(), cmp.Or(called.Port(), "443")), own.Address) {
-		return false
-	}
-	named := func(name string) bool { return strings.EqualFold(name, called.Hostname()) }
-	ownHost, _, _ := net.SplitHostPort(own.Address) // It was checked at enrolment.
-	return named(ownHost) || slices.ContainsFunc(own.Hosts, named)
 }
 
 func (n *node) probeListener(ctx context.Context) error {

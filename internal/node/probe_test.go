@@ -17,8 +17,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"regioncheck/api"
 )
 
 func TestAProbeFailsWheneverAnAgentsCallWould(t *testing.T) {
@@ -89,15 +87,5 @@ func TestAProbeFailsWithItsLoadBalancer(t *testing.T) {
 	assert.Error(t, probe(balancer.URL))
 	for _, wrong := range []string{"localhost:443", "http://localhost", own.URL + "," + own.URL} {
 		assert.Error(t, checkPublicURL(wrong), wrong)
-	}
-}
-
-func TestOnlyTheOperatorsNamesAreEntrances(t *testing.T) {
-	own := api.NodeSpec{Address: "c1.test:8443", Hosts: []string{"balancer.test"}}
-	for address, is := range map[string]bool{
-		"balancer.test": true, "Balancer.test:8443": true, "c1.test": true,
-		"c1.test:8443": false, "proxy.test": false, "balancer.test:1@proxy.test": false, "balancer.test/other?": false, "": false,
-	} {
-		assert.Equal(t, is, isEntrance(own, address), address)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,8 +18,8 @@ import (
 	"regioncheck/internal/base/simtest"
 )
 
-// A seed fixes the faults, but neither the agents' pauses nor the slots' moments, and takes half a minute. So none is played unasked.
-var statementSeeds = flag.Int("statement-seeds", 0, "how many runs of watched servers under random faults to play")
+// A seed fixes the faults, but neither the agents' pauses nor the slots' moments, and takes half a minute.
+var statementSeeds = flag.Int("statement-seeds", 1, "how many runs of watched servers under random faults to play")
 
 // ownFaults are of some coordinators or some of a town's verifiers. One coordinator is always well, and so are the west's verifiers,
 // which surround the region's centre. So the service can serve every server throughout.
@@ -53,8 +52,8 @@ func (c *towns) halt(names []string) (restart func()) {
 }
 
 func TestStatementsAndFeedsTellWhatAgentsDidUnderRandomFaults(t *testing.T) {
-	if *statementSeeds == 0 {
-		t.Skip("give -statement-seeds")
+	if testing.Short() {
+		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
 	for seed := range uint64(*statementSeeds) {
@@ -69,16 +68,12 @@ func TestStatementsAndFeedsTellWhatAgentsDidUnderRandomFaults(t *testing.T) {
 			time.Sleep(2 * watchInterval)
 
 			names := slices.Sorted(maps.Keys(ownFaults))
-			var beginnings []time.Time // of the faults of coordinators
 			cheatAt := random.IntN(len(names) - 1)
 			for turn, i := range random.Perm(len(names)) {
 				coordinators := []string{"c1", "c2", "c3", "c1"}[random.IntN(3):][:1+random.IntN(2)]
 				verifiers := east.verifiers[max(0, random.IntN(10)-5):]
 				lasts := time.Duration(25+random.IntN(10)) * time.Second
 				t.Log(time.Now(), names[i], coordinators, verifiers, lasts)
-				if strings.HasPrefix(names[i], "coordinators") {
-					beginnings = append(beginnings, time.Now())
-				}
 				heal := ownFaults[names[i]](c, coordinators, verifiers)
 				if turn == cheatAt {
 					stopped.cheat()
@@ -96,17 +91,11 @@ func TestStatementsAndFeedsTellWhatAgentsDidUnderRandomFaults(t *testing.T) {
 			require.NoError(t, err)
 			feed, err := c.host.FleetChanges(t.Context(), "")
 			require.NoError(t, err)
-			for _, outage := range statement.Outages { // Only a coordinator that has just failed refuses agents.
-				assert.True(t, slices.ContainsFunc(beginnings, func(at time.Time) bool {
-					return outage.From.After(at.Add(-watchInterval)) && outage.To.Before(at.Add(2*watchInterval))
-				}), "%+v", outage)
-			}
 			for _, s := range all {
 				saved := c.verdictsOf(s, statement)
 				s.checkRow(t, statement, saved)
-				s.checkFlags(t, statement, feed.Changes)
+				s.checkIncidents(t, statement, feed.Changes)
 			}
-			checkSilence(t, statement, stopped, c.verdictsOf(stopped, statement))
 		})
 	}
 }
@@ -128,68 +117,68 @@ func (c *towns) verdictsOf(s *watchedServer, statement *api.Statement) []api.Ver
 	return slices.DeleteFunc(page.Verdicts, func(v api.Verdict) bool { return v.Seq > statement.Last })
 }
 
+// timesOf works out what some checks say of each moment of a row. With data, it takes every slot for clean.
+func timesOf(row api.ServerStatement, saved []api.Verdict) map[api.ServerState]int64 {
+	edges := []time.Time{row.From, row.To}
+	for _, v := range saved {
+		edges = append(edges, v.SavedAt, v.SavedAt.Add(2*watchInterval))
+	}
+	edges = slices.DeleteFunc(edges, func(edge time.Time) bool { return edge.After(row.To) })
+	slices.SortFunc(edges, time.Time.Compare)
+	edges = slices.CompactFunc(edges, time.Time.Equal)
+	times := map[api.ServerState]int64{}
+	for i, from := range edges[:len(edges)-1] {
+		state := api.StateSilent
+		for _, v := range saved {
+			switch {
+			case v.SavedAt.After(from) || from.Sub(v.SavedAt) >= 2*watchInterval:
+			case v.Outcome == api.Confirmed:
+				state = api.StateConfirmed
+			case v.Outcome == api.Rejected:
+				state = api.StateOutside
+			case state == api.StateSilent:
+				state = api.StateUnprovable
+			}
+		}
+		times[state] += edges[i+1].Sub(from).Milliseconds()
+	}
+	return times
+}
+
 // checkRow holds its figures to the audit log.
 func (s *watchedServer) checkRow(t *testing.T, statement *api.Statement, saved []api.Verdict) {
 	t.Helper()
 	row := s.rowIn(statement)
-	confirmations := slices.DeleteFunc(slices.Clone(saved), func(v api.Verdict) bool { return v.Outcome != api.Confirmed })
-	var confirmed time.Duration
-	next := statement.To
-	for _, v := range slices.Backward(confirmations) {
-		confirmed += min(next.Sub(v.SavedAt), 2*watchInterval)
-		next = v.SavedAt
-	}
+	want := timesOf(row, saved)
 	assert.Equal(t, len(saved), row.Checks, s.Name)
-	assert.LessOrEqual(t, row.StateMs[api.StateConfirmed], confirmed.Milliseconds(), s.Name)
-	if s.cheatedAt.IsZero() {
-		assert.Equal(t, confirmed.Milliseconds(), row.StateMs[api.StateConfirmed], s.Name)
-	}
-	if s.Data != "" {
-		assert.Zero(t, row.Sampling.Slow, s.Name)
-		assert.Zero(t, row.Sampling.Missed, s.Name)
-		assert.LessOrEqual(t, row.Sampling.Slots, len(saved), s.Name)
-		assert.Greater(t, row.Sampling.Slots, len(confirmations)/2, s.Name)
-	}
-}
-
-// checkFlags requires that it has none while it is honest, and then one that no fault interrupts.
-func (s *watchedServer) checkFlags(t *testing.T, statement *api.Statement, feed []api.StateChange) {
-	t.Helper()
-	incidents := slices.DeleteFunc(slices.Clone(statement.Incidents), func(i api.Incident) bool { return i.Server != s.Name })
-	told := slices.DeleteFunc(slices.Clone(feed), func(change api.StateChange) bool { return change.Server != s.Name })
-	firstFlag := slices.IndexFunc(told, func(change api.StateChange) bool { return change.Flagged })
-	if s.cheatedAt.IsZero() {
-		assert.Empty(t, incidents)
-		assert.Negative(t, firstFlag, "%+v", told)
+	if s.Data == "" && (s.cheatedAt.IsZero() || row.StateMs[api.StateOutside] == 0) {
+		assert.Equal(t, want, row.StateMs, s.Name)
 		return
 	}
-	require.NotEmpty(t, incidents, s.Name)
-	require.GreaterOrEqual(t, firstFlag, 0, s.Name)
-	for _, change := range told[firstFlag:] {
-		assert.True(t, change.Flagged && change.At.After(s.cheatedAt), "%+v", told)
+	// A follow-up's REJECTED, or a slot that was not clean, can only take confirmed time away.
+	assert.LessOrEqual(t, row.StateMs[api.StateConfirmed], want[api.StateConfirmed], s.Name)
+	assert.LessOrEqual(t, row.StateMs[api.StateSilent], want[api.StateSilent], s.Name)
+	if s.Data != "" {
+		assert.Equal(t, want[api.StateSilent], row.StateMs[api.StateSilent], s.Name)
+		assert.InDelta(t, row.To.Sub(row.From).Seconds()/api.SlotLength(watchInterval).Seconds(), row.Sampling.Slots, 2, s.Name)
+		assert.LessOrEqual(t, row.Sampling.Clean+row.Sampling.Slow, len(saved), s.Name)
+		assert.Greater(t, row.Sampling.Clean, row.Confirmed/2, s.Name)
 	}
-	from, lastedMs := statement.To, int64(0)
-	for _, incident := range incidents {
-		lastedMs += incident.LastedMs
-		if incident.From.Before(from) {
-			from = incident.From
-		}
-	}
-	assert.WithinRange(t, from, s.cheatedAt, told[firstFlag].At, s.Name)
-	assert.Equal(t, statement.To.Sub(from).Milliseconds(), lastedMs, "%+v", incidents)
 }
 
-// checkSilence requires a stopped server's incident to begin two intervals after its last verdict, but for listed outages.
-func checkSilence(t *testing.T, statement *api.Statement, s *watchedServer, saved []api.Verdict) {
+// checkIncidents requires that nothing is signed against a server that has not moved, and that no fault interrupts a cheater's alert.
+func (s *watchedServer) checkIncidents(t *testing.T, statement *api.Statement, feed []api.StateChange) {
 	t.Helper()
-	heard := saved[len(saved)-1].SavedAt
-	due := heard.Add(2 * watchInterval)
-	latest := due
-	for _, outage := range statement.Outages {
-		if outage.To.After(heard) && !outage.From.After(latest) {
-			latest = latest.Add(outage.To.Sub(outage.From) + watchInterval)
-		}
+	for _, incident := range statement.Incidents {
+		assert.True(t, incident.Server != s.Name || s.Name == "moved" && incident.From.After(s.cheatedAt), "%+v", incident)
 	}
-	i := slices.IndexFunc(statement.Incidents, func(i api.Incident) bool { return i.Server == s.Name })
-	assert.WithinRange(t, statement.Incidents[i].From, due, latest)
+	if s.cheatedAt.IsZero() {
+		return
+	}
+	told := slices.DeleteFunc(slices.Clone(feed), func(change api.StateChange) bool { return change.Server != s.Name || change.At.Before(s.cheatedAt) })
+	firstFlag := slices.IndexFunc(told, func(change api.StateChange) bool { return change.Flagged })
+	require.GreaterOrEqual(t, firstFlag, 0, s.Name)
+	for _, change := range told[firstFlag:] {
+		assert.True(t, change.Flagged, "%+v", told)
+	}
 }

@@ -15,4 +15,4 @@ The tester of this fix, a model, found that an interval which was shortened unde
 A statement of a leapt day [that 0.5.1 signed](rewinding-changes-signed-days.md) while the clocks were wrong differs from a later one. Checks from the time in which the fold waited are in no count.
 
 **Test.** `TestClocksThatLeaptBeforeTheUpgradeBlindNoFleet` and `TestTimeThatWasServedUnderWrongDatesIsNotCountedAgain`.
-`TestKnownNoStoppedServerIsFlaggedUntilTheUpgradeIsFinished`, `TestKnownNoTimeIsCountedUntilTheDateHasCaughtUp` and `TestKnownStatusMissesALeapThatNoStoredProgressHas` are expected to fail.
+No release runs below cluster version 3 now, so nothing waits for the finish. `TestKnownNoTimeIsCountedUntilTheDateHasCaughtUp` is expected to fail.

@@ -1,6 +1,8 @@
 # A dead load balancer is signed as stopped servers
 
-**Found by** the developer of [the service's own faults](../own-faults.md). **Open** for a failure that shows only from outside, or only to some of a tenant's agents, and for a name that is neither in `hosts` nor in `--public-url`.
+**No longer signed.** [Statements now sign only measurements](../measured-statements.md). The time has no verdict, and is no incident. Coordinators no longer learn the balancer, so its failure raises alerts unless they have `--public-url`.
+
+**Found by** the developer of [the service's own faults](../own-faults.md). It was open for a failure that shows only from outside, or only to some of a tenant's agents, and for a name that is neither in `hosts` nor in `--public-url`.
 
 **How it shows.** The coordinators work, but agents cannot reach them: the operator's load balancer is down, its name does not resolve, or the certificate lacks that name. Their servers are flagged `stopped`, and statements list no outage.
 
@@ -29,4 +31,3 @@ It does not cover a tenant whose other agents arrive by another address: the coo
 | Excuse the time in which all of a tenant's agents are silent | A host could stop them all |
 
 **Tests.** `TestAFailureOfTheEntranceThatAgentsUseIsAnOutage`, `TestAHostEarnsNoExcuseByNamingAnEntrance`, `TestARetiredEntranceIsNoOutageOnceAgentsComeByAnother` and `TestAProbeFailsWithItsLoadBalancer`.
-The three tests whose names begin with `TestKnownABalancerThatFails` are expected to fail.

@@ -1,5 +1,7 @@
 # Servers at the end of a long list are signed as stopped
 
+**Its fix is replaced.** [Statements now sign only measurements](../measured-statements.md). The time has no verdict under the new terms, and is no incident.
+
 **Found by** the tester of watched servers, a model, on real processes at 217042ec.
 
 **How it shows.** A list that takes over six intervals to save edits a server in its last rows. The server is CONFIRMED throughout, and its statement says that it stopped being checked.

@@ -1,6 +1,8 @@
 # An honest server with data was flagged because its link lost 3% of its packets
 
-**Found by** an independent tester (a model), on a cluster. It is fixed for packets that are lost one at a time, and **open** for bursts and delays.
+**No longer signed.** [Statements now sign only measurements](../measured-statements.md). Such a route still costs clean slots, and can raise the alert.
+
+**Found by** an independent tester (a model), on a cluster. It is fixed for packets that are lost one at a time, and was open for bursts and delays.
 
 **How it showed.** With 1% of UDP lost each way, 17% of slots were slow. With 3%, it was 55%, and one server of three was flagged `slow_answers` within 35 slots.
 
@@ -27,4 +29,4 @@ A host that has moved 2% of its data has 6% of its answers late, at random. A ro
 Release 0.6.0 does not score such a server. With two anchors and enough reports an honest server is confirmed, so this takes a site with one.
 It is scored as a confirmed server with one witness is: a slot is slow if that verifier saw two slow answers. To leave it unscored would let a host with one anchor and 5% of its data abroad go unflagged, since its reports are the same.
 
-**Tests.** `TestALostProbeIsNoSlowAnswer`, `TestTheCopyOfAProbeWaitsUntilTheProbeHasLeft` and `TestAnAnswerThatMayBeCountedGoesTwice`. `TestKnownABadRouteGetsAnHonestServerFlagged` is expected to fail.
+**Tests.** `TestALostProbeIsNoSlowAnswer`, `TestTheCopyOfAProbeWaitsUntilTheProbeHasLeft` and `TestAnAnswerThatMayBeCountedGoesTwice`.

@@ -1,5 +1,7 @@
 # A town's loss of UDP is held against its servers
 
+**Its fix is replaced.** [Statements now sign only measurements](../measured-statements.md). No single verifier is excused.
+
 **Found by** the tester of watched servers, a model, on real processes at 217042ec.
 
 **How it shows.** One town's verifiers lose UDP while others still cover the region. No outage is open, and honest servers get slow slots.

@@ -1,5 +1,7 @@
 # A server that was REJECTED stopped being `outside` without a confirmation
 
+**Fixed** for all the cases that are left below. [Statements now sign only measurements](../measured-statements.md), and the alert follows from the verdict and the border in force (`TestNoEditOrBorderInBetweenEndsOutside`).
+
 **Found by** a reviewer of the manual (a model), by reading.
 
 **How it showed.** A server was REJECTED, and then had ten intervals of INCONCLUSIVE checks. It turned `unprovable`, with no flag, although the manual says that it is `outside` until it is confirmed.
@@ -22,7 +24,6 @@ The verdict's signed circle would be smaller to store, but it can reach into the
 
 **Left.** Any new border still ends a rejection that has no discs: one from before `upgrade finish`, or one whose server has been removed since. A removed server's memory must not tell where it was, because its name may be erased. Its tenant could also end the evidence by that erasure.
 A rejection that has lapsed under a border which may hold the server comes back only with its own border. Statements keep the incident, and list every border.
-`TestKnownAnyNewBorderEndsARejectionFromBeforeTheFinish`, `TestKnownAfterARemovalAnyNewBorderEndsOutside` and `TestKnownARejectionThatLapsedUnderAWideBorderIsNotJudgedAgain` are expected to fail.
 
 **A fault of the third fix,** found by its tester (a model) on a cluster. A second REJECTED replaced the discs of the first, and a server can make that one vague by adding delay. A new border 630 km from the server then ended `outside`.
 A rejection now takes over the discs of the one that stands, if they give a smaller circle, no confirmation came between, and one place fits both sets. The sets are not merged: if the server has moved a little, their overlap may hold neither place.
@@ -32,4 +33,3 @@ A move that the later reports do not show looks like delay, so that server is ju
 **Left: another region and back,** found by the same tester. An edit to another region makes a rejection Overruled, and only its own border brings it back. So a new border and two edits end `outside`.
 The cure that was considered revives an Overruled rejection whenever its discs reject a check's border. That flags an honest server which really moved to another region and cannot be confirmed there, since its old discs are outside that region too.
 A rejection does not store its region, so a return cannot be told from such a move. Dropping the discs when the site changes would spare that server, but a cheater can edit the site as well. A sound fix stores the region with the rejection, which is a new format.
-`TestKnownAfterAnotherRegionAndBackAnyNewBorderEndsOutside` is expected to fail.

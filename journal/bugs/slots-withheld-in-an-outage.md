@@ -1,6 +1,8 @@
 # A host can withhold slots during an outage
 
-**Open.** **Found by** a reviewer (a model), [by reading](../review-watch.md).
+**Fixed.** [Statements now sign only measurements](../measured-statements.md), so no slot is excused (`TestAHostThatMovesDataGetsNoCleanStatementWhateverItWithholds`).
+
+**Found by** a reviewer (a model), [by reading](../review-watch.md).
 
 **How it shows.** A host gets a slot's challenge just before the ledger stops or its region loses its verifiers, sees that it is unlucky, and submits nothing. The slot is excused.
 
@@ -12,5 +14,3 @@ A host that still gets through can also submit only its lucky slots, and so stay
 
 **Left to try.** In such an outage, save the slots whose challenges were given out, and count those without a verdict as missed. That is safe only where the submission is sure to get through, so not for the balancer.
 Where verifiers are lacking, the host could submit no reports instead, which is excused too. It was not built for that reason.
-
-**Test.** `TestKnownASlotThatIsWithheldInAnOutageIsNotMissed` is expected to fail.

@@ -68,8 +68,6 @@ type Verifier struct {
 	finding                atomic.Pointer[finding]
 	overUDP, overWebSocket latest
 	loss                   atomic.Pointer[loss] // the latest
-	// wanted says that a slot's challenge has named it since the last tick.
-	wanted atomic.Bool
 
 	schedule // belongs to the goroutine of Run
 }
@@ -107,7 +105,7 @@ func (v *Verifier) Doubt() { v.doubted.Store(true) }
 func (m *Monitor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	record, results, cuts := newRecord(), make(chan test), make(chan attendance)
+	record, results := newRecord(), make(chan test)
 	var snapshot *catalog.Snapshot
 	var fleet []*Verifier
 	var sweep sweep
@@ -121,8 +119,6 @@ func (m *Monitor) Run(ctx context.Context) {
 			m.Verifier(t.name).finish(t, record.failures(t.name))
 			m.cfg.Roster.Member(t.name).SetRoute(m.Verifier(t.name).overUDPAt.to)
 			troubled = troubled || record.troubled(t.name)
-		case a := <-cuts:
-			m.Verifier(a.name).finishAttending(a)
 		case now := <-ticks:
 			if current := m.cfg.Catalog.Snapshot(); current != snapshot {
 				snapshot, fleet = current, m.listed(current, record)
@@ -135,7 +131,6 @@ func (m *Monitor) Run(ctx context.Context) {
 			for _, v := range fleet {
 				v.subject.unused = v.member.Unused() && !v.began.Before(sweep.began)
 			}
-			m.attendAll(ctx, fleet, &running, cuts)
 			for _, v := range due(fleet, now) {
 				s, passed := v.begin(now)
 				running.Go(func() {

@@ -2,6 +2,7 @@ package reach
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/internal/coordinator/roster"
@@ -35,9 +36,10 @@ type schedule struct {
 
 	// overUDPAt is the route on which it last answered.
 	overUDPAt outcome
-	// It is attended until attendedUntil. attending is set from each time that it is pinged until it answers.
-	attendedUntil, pinged time.Time
-	attending             bool
+}
+
+func (o outcome) workedOverUDP() bool {
+	return o.Cause == "" && strings.HasPrefix(o.Route, udp+"/") && !isLookup(o.Route)
 }
 
 // due returns those whose first failure needs its repeat, those urged, and a tick's share of the rest, so that tests are spread evenly.

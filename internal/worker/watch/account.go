@@ -11,12 +11,14 @@ import (
 // account adds up one day of one version of a server. Its size does not depend on how often the server is checked, or changes state.
 type account struct {
 	// FromMs is when it begins. 0.2.0 did not keep it, and had one account for all of an enrolment's versions.
-	FromMs    int64            `json:"from_ms,omitzero"`
-	Labels    []string         `json:"labels,omitzero"`
-	Spells    []spell          `json:"spans"`
-	Checks    int              `json:"checks,omitzero"`
-	Confirmed int              `json:"confirmed,omitzero"`
-	Slots     state.SlotCounts `json:"slots,omitzero"`
+	FromMs    int64    `json:"from_ms,omitzero"`
+	Labels    []string `json:"labels,omitzero"`
+	Spells    []spell  `json:"spans"`
+	Checks    int      `json:"checks,omitzero"`
+	Confirmed int      `json:"confirmed,omitzero"`
+	// Slots are only in days under earlier rules, and Measured only in the others.
+	Slots    excusedSlots `json:"slots,omitzero"`
+	Measured *measured    `json:"measured,omitzero"`
 	// Confirmation is its last.
 	Confirmation state.Citation `json:"confirmation,omitzero"`
 }
@@ -42,6 +44,9 @@ func (a *account) Code(c *compact.Coder) {
 		compact.Int(c, count)
 	}
 	a.Confirmation.Code(c)
+	if compact.Tail(c, &a.Measured) {
+		a.Measured.code(c)
+	}
 }
 
 func codeLabels(c *compact.Coder, labels *[]string) {
@@ -62,7 +67,8 @@ func (l *labelsOfAccount) Code(c *compact.Coder) {
 // have reports whether a statement for a label, or for none, covers the account.
 func (l *labelsOfAccount) have(label string) bool { return label == "" || slices.Contains(*l, label) }
 
-// spell is all of a day's time with one standing. Only a flagged one has the fields after Ms.
+// spell is all of a day's time with one standing. Only a flagged one has the fields after Ms, and is an incident.
+// Under earlier rules the standings were alerts. Now they are what was measured, and proofs that last no time.
 type spell struct {
 	state.Standing
 	Ms        int64          `json:"ms"`
@@ -72,8 +78,8 @@ type spell struct {
 	Cited     state.Citation `json:"cited,omitzero"`
 }
 
-// add takes in the server's next stretch, on a day whose verdicts are those after a number.
-func (a *account) add(next state.Stretch, m *state.Server, after uint64) {
+// add takes in the server's next stretch, and returns the spell that has it.
+func (a *account) add(next state.Stretch) *spell {
 	i := slices.IndexFunc(a.Spells, func(s spell) bool { return s.Standing == next.Standing })
 	if i < 0 {
 		i = len(a.Spells)
@@ -82,20 +88,22 @@ func (a *account) add(next state.Stretch, m *state.Server, after uint64) {
 	s := &a.Spells[i]
 	s.Ms += next.ToMs - next.FromMs
 	if !next.Flagged() {
-		return
+		return s
 	}
 	if s.Stretches == 0 {
 		s.FromMs = next.FromMs
-	}
-	if next.State != api.StateOutside {
-		if s.Stretches == 0 {
-			s.Cited = m.Last.Cited
-		}
-	} else if rejection, _ := m.Proofs.Find(state.Outside); s.Cited.Seq <= after && rejection.Cited.Seq > s.Cited.Seq {
-		s.Cited = rejection.Cited // A statement of this day alone can cite only one from it.
 	}
 	if s.ToMs != next.FromMs {
 		s.Stretches++
 	}
 	s.ToMs = next.ToMs
+	return s
+}
+
+func (a *account) addCheck(v *state.Verdict) {
+	a.Checks++
+	if v.Outcome == api.Confirmed {
+		a.Confirmed++
+		a.Confirmation = v.Cited
+	}
 }

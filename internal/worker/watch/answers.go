@@ -20,9 +20,6 @@ func answersOf(rec *record.Record, momentMs int64) *state.Answers {
 	answers := &state.Answers{MomentMs: momentMs, Slow: map[string]uint8{}}
 	for i, m := range rec.Measurements {
 		verifier := rec.Challenge.Picks[i].Verifier
-		if report, valid := m.ValidReport(); valid && !isAnchor(rec, report) {
-			answers.Marginal = append(answers.Marginal, verifier)
-		}
 		switch report, counted := countingReport(m); {
 		case m.Health != "":
 		case counted:

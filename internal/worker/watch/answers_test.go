@@ -33,7 +33,6 @@ func TestOnlyAnAnchorIsAWitnessAndAMissingReportIsSlow(t *testing.T) {
 	measured("anchor", 200*time.Microsecond)
 	assert.Equal(t, &state.Answers{
 		MomentMs: 1, Slow: map[string]uint8{"left-out": math.MaxUint8, "no-anchor": 2, "anchor": 2}, Anchors: state.Witnesses{"anchor"},
-		Marginal: []string{"no-anchor"},
 	}, answersOf(rec, 1))
 
 	measured("third", 300*time.Microsecond)

@@ -34,11 +34,7 @@ func (s *Service) postAsk(r *web.Request) (any, error) {
 	if err := r.Decode(&ask, api.MaxCheckBytes); err != nil {
 		return nil, err
 	}
-	issued, err := s.challenge(r.Context(), &ask)
-	if err == nil {
-		s.serving.Entered(ask.Tenant, r.Host)
-	}
-	return issued, err
+	return s.challenge(r.Context(), &ask)
 }
 
 func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentChallenge, error) {

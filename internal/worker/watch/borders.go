@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
+	"math"
 	"slices"
 
+	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/geo/region"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -51,4 +55,48 @@ func (t *timeline) redrawn(snapshot *catalog.Snapshot, tenant string) bool {
 		}
 	}
 	return false
+}
+
+// describeBorders says whose each of a statement's borders is, and where it lies. A tenant can give its own any name.
+func (s *Service) describeBorders(ctx context.Context, snapshot *catalog.Snapshot, statement *api.Statement) error {
+	histories := map[string][]catalog.RegionVersion{}
+	for i := range statement.Borders {
+		use := &statement.Borders[i]
+		own, shared := catalog.RegionID(statement.Tenant, use.Region), catalog.RegionID("", use.Region)
+		for _, id := range [...]string{own, shared} {
+			if _, known := histories[id]; known {
+				continue
+			}
+			found, err := s.Catalog.Histories(ctx, snapshot, id)
+			if err != nil {
+				return err
+			}
+			histories[id] = found[id]
+		}
+		isUsed := func(v catalog.RegionVersion) bool { return v.Hash == use.Hash }
+		wasUploaded := func(v catalog.RegionVersion) bool { return isUsed(v) && !v.Created.After(use.To) }
+		use.Owner = api.TenantsBorder
+		if slices.ContainsFunc(histories[shared], isUsed) && !slices.ContainsFunc(histories[own], wasUploaded) {
+			use.Owner = api.SharedBorder
+		}
+		drawn, err := s.regionOf(ctx, statement.Tenant, use.Hash)
+		if err != nil {
+			return err
+		}
+		if drawn != nil {
+			use.Within = &api.Circle{Centre: api.Point(drawn.Centre()), RadiusKm: math.Ceil(drawn.ReachKm())}
+		}
+	}
+	return nil
+}
+
+// regionOf returns a version of a region, or nil if a recovery has lost it.
+func (s *Service) regionOf(ctx context.Context, tenant, hash string) (*region.Region, error) {
+	shape, err := s.Catalog.Shape(ctx, tenant, hash)
+	if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeNotFound {
+		return nil, nil //nolint:nilnil // Waiting would not bring it back.
+	} else if err != nil {
+		return nil, err
+	}
+	return shape.Region, nil
 }

@@ -106,7 +106,7 @@ func TestNoEditClearsOrPreventsAFlag(t *testing.T) {
 				}
 				r.serve(5 * time.Second)
 				require.Equal(t, []string{"a"}, r.flags(), r.state("a"))
-				assert.NotEmpty(t, r.stated("", fromMs).Incidents)
+				assert.Equal(t, fault == "outside" || fault == "not at its site", len(r.stated("", fromMs).Incidents) > 0, "only a proof is an incident")
 			})
 		}
 	}
@@ -148,10 +148,7 @@ func TestAFlagOutlivesWhatItWasAboutUnderAnotherCause(t *testing.T) {
 	}
 
 	edits["another region and back"](r)
-	assert.Equal(t, "unconfirmed flagged_before_edit", r.state("a"))
-	r.rounds(proofLasts-1, map[string]attempt{"a": internet}, 0)
-	assert.Equal(t, "unconfirmed flagged_before_edit", r.state("a"))
-	r.rounds(2, map[string]attempt{"a": internet}, 0)
+	r.rounds(proofLasts+1, map[string]attempt{"a": internet}, 0)
 	assert.Equal(t, "outside", r.state("a"), "it has not been confirmed since it was rejected under this border")
 
 	r.check("a", casper)
@@ -209,9 +206,8 @@ func TestAMoveThatIsUndoneKeepsTheUsualRoundTrip(t *testing.T) {
 	assert.Equal(t, "unconfirmed slower_than_usual", r.state("a"))
 }
 
-func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T) {
+func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditRaiseNoAlert(t *testing.T) {
 	r := newRig(t)
-	fromMs := r.NowMs()
 	r.enrol("a")
 	r.change("a", api.ServerChange{Data: commitment(1).String(), IntervalSeconds: 7200})
 	was := slotsOf(r.edited())
@@ -220,17 +216,17 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	r.change("a", api.ServerChange{IntervalSeconds: 20})
 	r.skip(api.ChallengeLife + time.Second)
 	r.check("a", r.slot(0))
-	sampling := func() *api.Sampling {
-		r.serve(5 * time.Second)
-		rows := r.stated("", fromMs).Servers
-		return rows[len(rows)-1].Sampling
+	points := func() int {
+		require.NoError(t, r.storeNow(t.Context(), cobalt))
+		return r.storedMemories()[r.edited().Stamp].Score.Points
 	}
-	assert.Zero(t, sampling().Slots)
+	r.serve(5 * time.Second)
+	assert.Zero(t, points())
 
-	// That check told the agent of the edit. If later slots were still excused, a host could submit only the lucky ones.
+	// That check told the agent of the edit.
 	r.serve(25 * time.Second)
 	r.check("a", r.slot(0))
-	assert.Equal(t, &api.Sampling{Slots: 3, Missed: 2, UnnoticedPercent: 50}, sampling())
+	assert.Equal(t, 2*slowPoints-1, points())
 }
 
 func TestALongIntervalThatIsUndoneExcusesNoSlots(t *testing.T) {

@@ -147,7 +147,7 @@ func (f *fold) standings(all []*server) []counted {
 	waits := f.LatestMs > f.nowMs+mostAhead.Milliseconds()
 	now := *f
 	if !waits {
-		now.excuser = state.NewExcuser(excusesOf(f.snapshot, f.tenant, f.nowMs))
+		now.outages = state.NewOutageIndex(outageRecordOf(f.snapshot, f.tenant, f.nowMs))
 	}
 	movedOn := func(own *fold, s *server) *state.Server {
 		m := own.peek(s)
@@ -155,18 +155,29 @@ func (f *fold) standings(all []*server) []counted {
 		return m
 	}
 	samples := make([]state.Sample, len(all))
-	now.sweep(all, func(own *fold, i int) { samples[i] = movedOn(own, all[i]).Sample(own.excuses(all[i]), f.nowMs) })
+	now.sweep(all, func(own *fold, i int) { samples[i] = movedOn(own, all[i]).Sample(own.outagesOf(all[i]), f.nowMs) })
 	neighbours := state.Compare(samples)
 	found := make([]counted, len(all))
-	now.sweep(all, func(own *fold, i int) {
-		m := movedOn(own, all[i])
+	count := func(own *fold, i int, m *state.Server) {
 		m.Neighbours = neighbours.Of(i)
-		standing := m.Standing(m.AtMs, own.excuses(all[i]))
+		standing := m.Standing(m.AtMs, own.outagesOf(all[i]))
 		if waits && !standing.Flagged() {
 			standing = state.Standing{State: api.StateUnprovable, Cause: api.CauseOutage}
 		}
 		found[i] = counted{all[i], unique.Make(standing), own.Memories.Record(all[i].Stamp)}
+	}
+	now.sweep(all, func(own *fold, i int) {
+		if m := movedOn(own, all[i]); !m.HasRejectionToJudge() {
+			count(own, i, m)
+		}
 	})
+	for i, s := range all { // The rest may need reads of the ledger.
+		if found[i].server == nil {
+			m := movedOn(&now, s)
+			f.judge.lend(m)
+			count(&now, i, m)
+		}
+	}
 	return found
 }
 

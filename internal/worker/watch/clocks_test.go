@@ -60,13 +60,10 @@ func TestAServerThatStopsAfterClocksWereAheadIsFlagged(t *testing.T) {
 					r.rounds(1, running, 0)
 					require.Equal(t, "silent stopped", r.state("stops"))
 				}
-				var blamed []string
-				for _, i := range r.stated("", fromMs).Incidents {
-					blamed = append(blamed, i.Server)
-				}
-				assert.NotContains(t, blamed, "running")
+				unheard := r.unheard(fromMs)
+				assert.LessOrEqual(t, unheard["running"], 6*interval, "only the outage, and the time before its first check")
 				if by == time.Hour {
-					assert.Contains(t, blamed, "stops")
+					assert.Greater(t, unheard["stops"], time.Hour)
 				}
 			})
 		}
@@ -134,10 +131,7 @@ func TestClocksThatWereBehindFlagNoHonestServerAndExcuseNoOther(t *testing.T) {
 	r.serve(interval / 2)
 	assert.Equal(t, "confirmed", r.state("running"), "a leap takes no time")
 	r.rounds(1, running, 0)
-	incidents := r.stated("", fromMs).Incidents
-	require.Len(t, incidents, 1)
-	assert.Equal(t, "stopped", incidents[0].Server)
-	assert.Greater(t, incidents[0].LastedMs, (62 * time.Minute).Milliseconds())
+	assert.Equal(t, map[string]time.Duration{"running": 10 * time.Minute, "stopped": 62*time.Minute + 30*time.Second}, r.unheard(fromMs))
 	r.serve(3 * interval)
 	assert.Equal(t, "silent stopped", r.state("running"))
 }
@@ -220,9 +214,7 @@ func TestClocksThatArePutRightInTwoStepsExcuseNoServer(t *testing.T) {
 	r.rounds(3, running, 0)
 	assert.Equal(t, []string{"stops"}, r.flags())
 	r.rounds(70, running, 0)
-	incidents := r.stated("", fromMs).Incidents
-	require.Len(t, incidents, 1)
-	assert.Equal(t, "stops", incidents[0].Server)
+	assert.Equal(t, map[string]time.Duration{"running": interval, "stops": 72 * interval}, r.unheard(fromMs))
 }
 
 func TestClocksThatLeapTwiceInARowBlameNoHonestServer(t *testing.T) {
@@ -380,9 +372,7 @@ func TestTheTrueTimeIsCountedAsSoonAsClocksArePutRight(t *testing.T) {
 		assert.Equal(t, []api.ClockStep{
 			{From: instant(fromMs + 60_000), To: instant(fromMs + 60_000).Add(by)}, {From: instant(fromMs + 70_000).Add(by), To: instant(fromMs + 70_000)},
 		}, statement.ClockSteps)
-		require.Len(t, statement.Incidents, 1)
-		stopped := statement.Incidents[0]
-		assert.Equal(t, []any{instant(fromMs + 185_000), instant(r.NowMs()), int64(185_000)}, []any{stopped.From, stopped.To, stopped.LastedMs})
+		assert.EqualValues(t, 185_000, statement.StateMs[api.StateSilent])
 		assert.Equal(t, r.saved[0].ID.String(), statement.Servers[0].Challenge, "the later confirmation is dated after the period")
 	}
 }

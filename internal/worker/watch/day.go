@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 )
 
@@ -30,13 +31,21 @@ func (p page) id(tenant string) string {
 	return id
 }
 
-// countingRules is raised by each release that fixes how days are counted.
-const countingRules = 1
+// The rules by which a day was counted. Releases up to 0.5.1 named none.
+const (
+	// excusingRules count a server's alerts, and leave out slots that the service took for its own fault. A day that this
+	// release begins before cluster version 4 has them too, since 0.7.0 may go on with it. It adds no slots to such a day.
+	excusingRules = 1
+	// measuringRules count only what was measured.
+	measuringRules = 2
+)
+
+var measuredDays = version.Since(version.V4, "statements' clean slots and distances")
 
 // day is what a statement needs of one page of the calendar, so that it reads no verdicts. It names no server, and so
 // outlasts erasure and retention. Its times are steady.
 type day struct {
-	// Rules is the countingRules of the release that began it. Those up to 0.5.1 have none, and drop it if they go on.
+	// Rules are those that it was begun under.
 	Rules int `json:"rules,omitzero"`
 	// FromMs is when its page begins, or later. It is whole up to ToMs, which 0.2.0 did not keep.
 	FromMs int64 `json:"from_ms"`
@@ -59,21 +68,28 @@ type borderUse struct {
 	ToMs   int64    `json:"to_ms"`
 }
 
-func newDay(fromMs int64, after uint64) day {
-	return day{Rules: countingRules, FromMs: fromMs, After: after, Accounts: accounts{}.Empty()}
+func newDay(fromMs int64, after uint64, rules int) day {
+	return day{Rules: rules, FromMs: fromMs, After: after, Accounts: accounts{}.Empty()}
+}
+
+func (f *fold) newDay(fromMs int64, after uint64) day {
+	if measuredDays.On(f.snapshot.Version()) {
+		return newDay(fromMs, after, measuringRules)
+	}
+	return newDay(fromMs, after, excusingRules)
 }
 
 func (d *day) endMs() int64 { return cmp.Or(d.ToMs, midnightBefore(d.FromMs)+dayMs) }
 
-func stampOf(version string) string {
-	stamp, _, _ := strings.Cut(version, "/")
+func stampOf(serverVersion string) string {
+	stamp, _, _ := strings.Cut(serverVersion, "/")
 	return stamp
 }
 
 func (d *day) enrolments() int {
 	stamps := make(map[string]bool, d.Accounts.Len())
-	for version := range d.Accounts.Records() {
-		stamps[stampOf(version)] = true
+	for id := range d.Accounts.Records() {
+		stamps[stampOf(id)] = true
 	}
 	return len(stamps)
 }

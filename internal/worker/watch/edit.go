@@ -42,16 +42,16 @@ func (f *fold) applyEdit() {
 
 // end settles a version that the current edit replaces with next, or removes if next is nil.
 func (f *fold) end(old, next *server) {
-	m, a := f.settle(old, f.LatestMs)
+	m, _ := f.settle(old, f.LatestMs)
 	delete(f.enrolments, old.Stamp)
 	if next == nil || next.Stamp != old.Stamp {
 		f.ended[old.Stamp] = old
 	}
 	if next == nil {
 		f.latest[old.Name] = old
-		a.Slots = a.Slots.Plus(m.Remove(f.Edit.AtMs, f.excuses(old)))
+		m.Remove(f.Edit.AtMs, f.outagesOf(old))
 	} else {
-		a.Slots = a.Slots.Plus(f.carry(m, old, next))
+		f.carry(m, old, next)
 	}
 }
 
@@ -69,10 +69,10 @@ func (f *fold) begin(next *server) {
 }
 
 // carry gives the memory of one version to the next.
-func (f *fold) carry(m *state.Server, old, next *server) state.SlotCounts {
+func (f *fold) carry(m *state.Server, old, next *server) {
 	f.Memories.Delete(old.Stamp)
 	f.enrol(next, m)
-	return m.Edit(next.terms(), f.excuses(old), f.excuses(next))
+	m.Edit(next.terms(), f.outagesOf(old), f.outagesOf(next))
 }
 
 func (f *fold) enrol(s *server, m *state.Server) {

@@ -11,9 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/apitest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 )
@@ -174,14 +172,4 @@ func TestTheFeedCitesNoVerdictThatAnErasureUnderALeastAgeTook(t *testing.T) {
 	feed, err := r.tenant.FleetChanges(t.Context(), "")
 	require.NoError(t, err)
 	assert.Equal(t, []string{"", r.saved[1].ID.String()}, []string{feed.Changes[0].Challenge, feed.Changes[1].Challenge})
-}
-
-func TestThereIsNoFeedUntilTheUpgradeIsFinished(t *testing.T) {
-	r := newRigOn(t, catalogtest.NewAt(version.V1))
-	r.enrol("a")
-	r.check("a", casper)
-	require.NoError(t, r.keepUp(t.Context(), cobalt))
-	assert.Zero(t, feedHeads.RevisionOf(r.Catalog.Snapshot(), cobalt))
-	_, err := r.tenant.FleetChanges(t.Context(), "")
-	apitest.RequireProblem(t, err, api.CodeConflict, "upgrade")
 }

@@ -5,9 +5,8 @@ import (
 	"slices"
 
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/protocol/challenge"
-	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/serving"
+	"regioncheck/internal/worker/watch/state"
 )
 
 // enrolled shows the servers to package serving. It sums up a tenant's again only when they have changed.
@@ -20,14 +19,6 @@ type enrolled struct {
 type summary struct {
 	serving.Needs
 	revision uint64
-}
-
-func (*enrolled) Server(snapshot *catalog.Snapshot, tenant, name string) (*serving.Server, bool) {
-	s, found := servers.Get(snapshot, scoped(tenant, name))
-	if !found {
-		return nil, false
-	}
-	return s.served(tenant), true
 }
 
 func (e *enrolled) Needs(snapshot *catalog.Snapshot) serving.Needs {
@@ -63,20 +54,15 @@ func needsOf(snapshot *catalog.Snapshot, tenant string) (needs serving.Needs) {
 	return needs
 }
 
-// Submits takes note of a server's submission, for coordinator.Config.
-func (s *Service) Submits(terms *challenge.Challenge) (answered func(error)) {
-	return s.serving.Submits(terms)
-}
-
-// excusesToCount are those for accounts, which must blame no server for a leap of the clocks before version 2.
-func excusesToCount(snapshot *catalog.Snapshot, tenant string, nowMs int64) excuse.Record {
-	record := excusesOf(snapshot, tenant, nowMs)
+// outagesToFold also has those that leaps of the clocks left before version 2, through which a fold may have to pass.
+func outagesToFold(snapshot *catalog.Snapshot, tenant string, nowMs int64) state.OutageRecord {
+	record := outageRecordOf(snapshot, tenant, nowMs)
 	record.All = append(record.All, undoneOutages(snapshot, tenant)...)
-	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	slices.SortStableFunc(record.All, func(a, b state.Outage) int { return cmp.Compare(a.FromMs, b.FromMs) })
 	return record
 }
 
-// excusesOf returns a tenant's excuses up to a steady time.
-func excusesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) excuse.Record {
-	return withSuspensions(serving.Excuses(snapshot, tenant, nowMs), snapshot, tenant, nowMs)
+// outageRecordOf returns a tenant's outages up to a steady time.
+func outageRecordOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) state.OutageRecord {
+	return withSuspensions(serving.Outages(snapshot, tenant, nowMs), snapshot, tenant, nowMs)
 }

@@ -58,20 +58,21 @@ func TestTheGapOfAServerThatTheSecondReleaseErasedIsListed(t *testing.T) {
 	assert.Regexp(t, `(?s)With a gap +1\n.*\(erased\) +not enrolled, for a part of this time .* 18h\n`, wording.Text(statement))
 }
 
-func TestAServerWhoseChecksAllPassedIsNeverCalledUnproven(t *testing.T) {
+func TestAConfirmationWithDataEarnsTimeOnlyIfItsSlotIsClean(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
-	r.enrol("stops", "slow")
+	r.enrol("key", "slow")
 	r.setData("slow", commitment(1).String())
 	for range 35 {
 		r.serve(interval / 2)
-		require.Equal(t, []api.Outcome{api.Confirmed, api.Confirmed}, []api.Outcome{r.check("stops", honest), r.check("slow", r.slot(4))})
+		require.Equal(t, []api.Outcome{api.Confirmed, api.Confirmed}, []api.Outcome{r.check("key", honest), r.check("slow", r.slot(4))})
 	}
 	r.serve(3 * interval)
 	statement := r.stated("", fromMs)
-	assert.NotContains(t, statement.StateMs, api.StateUnprovable, "a confirmation that lapses gives way to silence at once")
-	assert.Regexp(t, `unconfirmed +[1-9].*Its checks may have passed`, wording.Text(statement))
-	assert.NotContains(t, wording.Text(statement), "Not proven inside")
+	require.Len(t, statement.Servers, 2)
+	assert.Equal(t, map[api.ServerState]int64{api.StateConfirmed: 1_140_000, api.StateSilent: 90_000}, statement.Servers[0].StateMs)
+	assert.Equal(t, map[api.ServerState]int64{api.StateUnprovable: 1_140_000, api.StateSilent: 90_000}, statement.Servers[1].StateMs)
+	assert.Empty(t, statement.Incidents)
 }
 
 func TestAGapAcrossTheStartOfAPeriodCounts(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
-	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/modeltest"
 	"regioncheck/internal/worker/watch/state"
 )
@@ -26,7 +25,7 @@ func TestRandomHistoriesOfTheWholeServiceStayWithinTheModel(t *testing.T) {
 			r.draw(1)
 			r.fail(24*time.Hour - 5*time.Minute)
 			whole := &wholeService{rig: r, firstMs: r.NowMs(), asked: map[[3]int]func(*challenge.Terms){}}
-			modeltest.Play(t, seed, whole, modeltest.Options{Sites: 1, Seconds: 600, LookEvery: 7}, map[modeltest.Row]int{})
+			modeltest.Play(t, seed, whole, modeltest.Options{Sites: 1, Seconds: 600, LookEvery: 7, DayEnds: 8}, map[modeltest.Row]int{})
 		})
 	}
 }
@@ -114,9 +113,12 @@ func (w *wholeService) Disturb(random *rand.Rand) {
 	}
 }
 
-func (w *wholeService) Excuses() ([]excuse.Excuse, int64) {
-	record := excusesOf(w.rig.Catalog.Snapshot(), cobalt, w.NowMs())
-	return record.All, record.KnownMs
+func (w *wholeService) Outages() (all []modeltest.Downtime, knownMs int64) {
+	record := outageRecordOf(w.rig.Catalog.Snapshot(), cobalt, w.NowMs())
+	for _, o := range record.All {
+		all = append(all, modeltest.Downtime{FromMs: o.FromMs, ToMs: o.ToMs})
+	}
+	return all, record.KnownMs
 }
 
 func (w *wholeService) State() (api.ServerState, api.Cause) {
@@ -132,9 +134,9 @@ func (w *wholeService) Account() (confirmedMs int64, slots modeltest.Sampling) {
 	for _, row := range w.rig.stated("", instant(w.firstMs).Add(-20*day).Truncate(day).UnixMilli()).Servers {
 		confirmedMs += row.StateMs[api.StateConfirmed]
 		if row.Sampling != nil {
-			slots.Counted += row.Sampling.Slots
+			slots.Slots += row.Sampling.Slots
 			slots.Slow += row.Sampling.Slow
-			slots.Missed += row.Sampling.Missed
+			slots.Clean += row.Sampling.Clean
 		}
 	}
 	return confirmedMs, slots

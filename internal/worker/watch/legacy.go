@@ -1,13 +1,10 @@
 package watch
 
-// This file converts a progress from and to the form of releases up to 0.5.1. That is read whenever one of them stored last.
-// It is also written until cluster version 2, so that they can go on from whatever this release has counted and signed.
-// It lacks Pace's counts of edits and the usual reading at a lone anchor, which then begin again.
+// This file reads a progress that a release up to 0.5.1 stored.
 
 import (
 	"cmp"
 	"net/netip"
-	"sort"
 	"time"
 
 	"regioncheck/api"
@@ -51,7 +48,6 @@ type legacyMemory struct {
 	Rejection     state.Citation    `json:"rejection,omitzero"`
 	RejectedIn    state.Hash        `json:"rejected_in,omitzero"`
 	Rejections    []legacyRejection `json:"rejections,omitempty"`
-	DroppedMs     int64             `json:"dropped_ms,omitzero"`
 	ElsewhereMs   int64             `json:"elsewhere_ms,omitzero"`
 	MismatchMs    int64             `json:"mismatch_ms,omitzero"`
 	TwoPlacesMs   int64             `json:"two_places_ms,omitzero"`
@@ -90,19 +86,6 @@ type legacySlots struct {
 	LengthMs int64 `json:"length_ms,omitzero"`
 }
 
-// datedProofs are those that have a field each.
-func (l *legacyMemory) datedProofs() []datedProof {
-	return []datedProof{
-		{state.Dropped, &l.DroppedMs}, {state.Elsewhere, &l.ElsewhereMs}, {state.Mismatch, &l.MismatchMs},
-		{state.TwoPlaces, &l.TwoPlacesMs}, {state.BeforeEdit, &l.OldFlagMs}, {state.Shared, &l.SharedMs},
-	}
-}
-
-type datedProof struct {
-	kind state.Kind
-	atMs *int64
-}
-
 // outline returns as much of the progress as says which versions of servers it needs.
 func (l *legacyProgress) outline() progress {
 	p := progress{Seq: l.Seq, Edit: l.Edit, Memories: memories{}.Empty(), Today: l.Today, SettledMs: l.SettledMs, LatestMs: l.LatestMs}
@@ -113,10 +96,10 @@ func (l *legacyProgress) outline() progress {
 }
 
 // fillIn gives an outline its memories.
-func (l *legacyProgress) fillIn(p *progress, t *timeline, excuser *state.Excuser) {
+func (l *legacyProgress) fillIn(p *progress, t *timeline, outages *state.OutageIndex) {
 	for stamp, old := range l.Memories {
 		s := cmp.Or(t.enrolments[stamp], t.ended[stamp], &server{Stamp: stamp})
-		m := old.migrated(s, excuser.For(s.Region, stamp))
+		m := old.migrated(s, outages.For(s.Region, stamp))
 		if drawn, enrolled := t.borders[s.Region]; enrolled && m.Confirmation.Border == (state.Hash{}) { // 0.4.0 did not keep it.
 			if b := drawn.since(max(m.AtMs, p.Today.FromMs))[0]; old.ConfirmedMs >= max(b.fromMs, 1) {
 				m.Confirmation.Border = b.Hash
@@ -126,7 +109,7 @@ func (l *legacyProgress) fillIn(p *progress, t *timeline, excuser *state.Excuser
 	}
 }
 
-func (l *legacyMemory) migrated(s *server, x *state.Excuses) *state.Server {
+func (l *legacyMemory) migrated(s *server, x *state.Outages) *state.Server {
 	termsMs := cmp.Or(s.Interval().Milliseconds(), l.IntervalMs, api.DefaultInterval.Milliseconds())
 	intervalMs := cmp.Or(l.IntervalMs, termsMs)
 	m := &state.Server{
@@ -166,10 +149,8 @@ func (l *legacyMemory) migrated(s *server, x *state.Excuses) *state.Server {
 	for _, p := range l.proofs() {
 		p.AgeMs = max(0, l.CheckedMs-p.AtMs-x.DownMs(p.AtMs, l.CheckedMs))
 		p.LastsMs = lastsMs(p.AtMs)
-		if p.Kind == state.Outside && p.Border != (state.Hash{}) && p.AgeMs > p.LastsMs { // Redraw brings it back under its own border.
-			p.Kind = state.Overruled
-		}
-		if p.AtMs != 0 && m.Stands(&p) {
+		confirmedSince := !m.Site.Refuted || l.ConfirmedMs >= p.AtMs
+		if p.AtMs != 0 && (p.AgeMs <= p.LastsMs || p.IsRejection() && !confirmedSince) {
 			m.Proofs = append(m.Proofs, p)
 		}
 	}
@@ -189,76 +170,8 @@ func (l *legacyMemory) proofs() (all []state.Proof) {
 	if l.ConfirmedAway {
 		all = append(all, state.Proof{Kind: state.ConfirmedAway, AtMs: l.ConfirmedMs})
 	}
-	for _, p := range l.datedProofs() {
-		all = append(all, state.Proof{Kind: p.kind, AtMs: *p.atMs})
-	}
-	return all
-}
-
-func (f *fold) legacy() *legacyProgress {
-	l := &legacyProgress{f.Seq, f.Edit, make(map[string]*legacyMemory, f.Memories.Len()), f.Today, f.SettledMs, f.LatestMs}
-	for stamp, s := range f.enrolments {
-		l.Memories[stamp] = legacyOf(f.peek(s), f.excuses(s))
-	}
-	for stamp, m := range f.Memories.All() {
-		if l.Memories[stamp] == nil {
-			l.Memories[stamp] = legacyOf(m, f.excuser.For("", stamp))
-		}
-	}
-	return l
-}
-
-func legacyOf(m *state.Server, x *state.Excuses) *legacyMemory {
-	l := &legacyMemory{
-		Challenge: m.Last.Cited.Challenge, Seq: m.Last.Cited.Seq, Spoiled: m.Last.Spoiled, Disputed: m.Last.Disputed, NoData: m.Last.NoData,
-		SettledMs: m.AtMs, RemovedMs: m.RemovedMs,
-		CheckedMs: m.Pace.CheckedMs, IntervalMs: m.Pace.IntervalMs, WakesMs: m.Pace.WakesMs, ResumesMs: m.Pace.GraceMs,
-		ConfirmedMs: m.Confirmation.AtMs, ConfirmedEveryMs: m.Confirmation.ForMs / state.Patience, ConfirmedIn: m.Confirmation.Border,
-		TermsEnded: m.Confirmation.AtMs != 0 && m.Confirmation.ForMs == 0,
-		Site:       m.Site.Home, Left: m.Site.Left, Place: m.Site.Seen, Refuted: m.Site.Refuted,
-		Address: m.Site.Address, AddressMs: m.Site.AddressMs, AddressConfirmed: m.Site.AddressConfirmed,
-		Trips: m.Trips, OwnUsual: m.Trips.Usual.Second, Peers: m.Neighbours.Usual, Shared: m.Neighbours.Shared, Slots: legacySlots{Score: m.Score},
-	}
-	if m.Pace.Fresh {
-		l.AwaitedMs = m.Pace.HeardMs
-	} else if m.Pace.HeardMs > m.Pace.CheckedMs {
-		l.ReachedMs = m.Pace.HeardMs
-	}
-	if m.Site.Left != nil {
-		l.OwnUsual, l.LeftUsual = state.Reading{}, l.OwnUsual
-	}
-	l.Slots.DoneMs = 0
-	if m.Score.DoneMs != 0 {
-		slots := state.SlotsOf(m.Terms.Enrolment, time.Duration(m.Terms.IntervalMs)*time.Millisecond)
-		l.Slots.Slot, l.Slots.LengthMs = slots.At(m.Score.DoneMs)-1, slots.LengthMs
-	}
-	for _, p := range m.Proofs {
-		l.addProof(p, x)
-	}
-	return l
-}
-
-// addProof dates a proof so that the service has worked for its age since.
-func (l *legacyMemory) addProof(p state.Proof, x *state.Excuses) {
-	atMs := p.AtMs + int64(sort.Search(int(l.CheckedMs-p.AtMs), func(laterMs int) bool {
-		fromMs := p.AtMs + int64(laterMs)
-		return l.CheckedMs-fromMs-x.DownMs(fromMs, l.CheckedMs) <= p.AgeMs
-	}))
-	if p.LastsMs > state.ProofLasts*l.IntervalMs {
-		l.LongerMs, l.LongerUntilMs = max(l.LongerMs, p.LastsMs/state.ProofLasts), max(l.LongerUntilMs, atMs)
-	}
-	switch p.Kind {
-	case state.Outside:
-		l.OutsideMs, l.RejectedIn, l.Rejection = atMs, p.Border, p.Cited
-	case state.Overruled:
-		l.Rejections = append(l.Rejections, legacyRejection{p.Border, atMs, p.Cited})
-	case state.ConfirmedAway:
-		l.ConfirmedAway = true
-	default:
-		for _, dated := range l.datedProofs() {
-			if dated.kind == p.Kind {
-				*dated.atMs = atMs
-			}
-		}
-	}
+	return append(all,
+		state.Proof{Kind: state.Elsewhere, AtMs: l.ElsewhereMs}, state.Proof{Kind: state.Mismatch, AtMs: l.MismatchMs},
+		state.Proof{Kind: state.TwoPlaces, AtMs: l.TwoPlacesMs}, state.Proof{Kind: state.BeforeEdit, AtMs: l.OldFlagMs},
+		state.Proof{Kind: state.Shared, AtMs: l.SharedMs})
 }

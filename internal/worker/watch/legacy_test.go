@@ -1,13 +1,10 @@
 package watch
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +12,7 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -25,15 +23,16 @@ func (r *rig) kept() stored {
 	return kept
 }
 
-// storeAsLegacy stores the progress, and then again as release 0.5.1 does.
+// storeAsLegacy stores the progress as release 0.5.1 did.
 func (r *rig) storeAsLegacy() {
-	kept := r.kept()
-	kept.Fold = packed[progress]{}
-	old, err := kept.Legacy.unpack()
-	require.NoError(r.t, err)
-	old.Today.Rules = 0 // That release does not know the member.
-	kept.Legacy, err = pack(old)
-	require.NoError(r.t, err)
+	var kept stored
+	require.NoError(r.t, r.storeNow(r.t.Context(), cobalt))
+	require.NoError(r.t, r.follow(r.t.Context(), cobalt, func(f *fold, _ ledger.Head) (err error) {
+		old := f.legacy()
+		old.Today.Rules = 0 // That release does not know the member.
+		kept.Legacy, err = pack(old)
+		return err
+	}))
 	require.NoError(r.t, r.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {
 		next, _ := seals.Read(tx, cobalt)
 		next.ID += "+"
@@ -77,52 +76,19 @@ func TestGoingThroughTheLegacyFormForgivesNoSlot(t *testing.T) {
 	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
 }
 
-func TestTheLegacyFormIsWrittenUntilTheUpgradeIsFinished(t *testing.T) {
-	r := newRigOn(t, catalogtest.NewAt(version.V1))
-	r.enrol("a")
-	r.check("a", honest)
-	r.serve(interval)
-	r.check("a", casper)
-	old, err := packed[struct {
-		Memories map[string]map[string]jsontext.Value `json:"memories"`
-	}](r.kept().Legacy).unpack()
-	require.NoError(t, err)
-	memory := old.Memories[r.edited().Stamp]
-	assert.Equal(t, fmt.Sprint(r.NowMs()), string(memory["outside_ms"]))
-	var usual struct {
-		AtMs int64 `json:"at_ms"`
-	}
-	require.NoError(t, json.Unmarshal(memory["usual"], &usual))
-	assert.Equal(t, r.NowMs()-interval.Milliseconds(), usual.AtMs)
-
-	r.store.Finish()
-	assert.Nil(t, r.kept().Legacy.Zstd)
-	assert.Equal(t, "outside", r.state("a"))
-}
-
 func TestAStatementMarksTheDaysThatAnEarlierReleaseCounted(t *testing.T) {
 	r := newRigOn(t, catalogtest.NewAt(version.V1))
 	fromMs := r.NowMs()
 	r.enrol("a")
 	r.check("a", casper)
 	r.storeAsLegacy()
+	r.store.Finish()
 	r.skip(25 * time.Hour)
 	both, later := r.stated("", fromMs), r.stated("", fromMs+dayMs)
 	assert.Equal(t, []api.Outage{{From: instant(fromMs), To: instant(fromMs + dayMs)}}, both.CountedEarlier)
-	assert.Contains(t, wording.Text(both), "An earlier release counted the time from 2027-01-01 00:00:00 to 2027-01-02 00:00:00.")
+	assert.Contains(t, wording.Text(both), "An earlier release's rules counted the time from 2027-01-01 00:00:00 to 2027-01-02 00:00:00.")
 	assert.Empty(t, later.CountedEarlier)
 	assert.Equal(t, []bool{false, true}, []bool{both.CitesOnlyPeriod, later.CitesOnlyPeriod})
-}
-
-func TestADayOfAFleetThatIsStoredOnlyInTheLegacyFormIsNoEarlierReleases(t *testing.T) {
-	r := newRigOn(t, catalogtest.NewAt(version.V1))
-	fromMs := r.NowMs()
-	r.twiceBytes = 1
-	r.enrol("a")
-	r.check("a", casper)
-	require.Nil(t, r.kept().Fold.Zstd)
-	r.skip(25 * time.Hour)
-	assert.Empty(t, r.stated("", fromMs).CountedEarlier)
 }
 
 func TestNoServerIsConfirmedWhileTheFoldWaitsForClocksThatWentBack(t *testing.T) {
@@ -151,22 +117,8 @@ func TestALeapBeforeTheUpgradeIsFinishedBlamesNoHonestServerAndHidesNoStoppedOne
 		}
 		step(-20 * time.Minute)
 		r.rounds(4, running, 0)
-		assert.Equal(t, !checked, r.state("stops") == "silent stopped")
 		r.rounds(22, running, 0)
-		incidents := r.stated("", fromMs).Incidents
-		require.Len(t, incidents, 1)
-		assert.Equal(t, "stops", incidents[0].Server)
+		assert.Equal(t, []string{"stops"}, r.flags())
+		assert.Empty(t, r.stated("", fromMs).Incidents)
 	}
-}
-
-func TestALargeProgressIsStoredOnlyInTheLegacyFormUntilTheUpgradeIsFinished(t *testing.T) {
-	r := newRigOn(t, catalogtest.NewAt(version.V1))
-	fromMs := r.NowMs()
-	r.enrol("a", "b")
-	r.check("a", casper)
-	r.serve(interval)
-	r.twiceBytes = len(r.kept().Legacy.Zstd) / 2
-	require.Nil(t, r.kept().Fold.Zstd)
-	assert.Equal(t, "outside", r.state("a"))
-	assert.Len(t, r.stated("", fromMs).Servers, 2)
 }

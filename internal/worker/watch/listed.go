@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"regioncheck/api"
-	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
 )
 
 // listedOutage is one that a status or a statement shows. Its Area is empty, or a tenant and a region.
@@ -26,10 +26,10 @@ func (o listedOutage) shown(c *calendar) api.Outage {
 	return api.Outage{Region: o.region(), From: from, To: to}
 }
 
-// outagesIn returns the parts of some excuses that are outages and lie in a period.
-func outagesIn(all []excuse.Excuse, period span, tenant string) (parts []listedOutage) {
+// outagesIn returns the parts of some outages that are listed and lie in a period.
+func outagesIn(all []state.Outage, period span, tenant string) (parts []listedOutage) {
 	for _, e := range partsIn(all, period) {
-		if !e.Listed() {
+		if e.Stamp != "" {
 			continue
 		}
 		o := listedOutage{FromMs: e.FromMs, ToMs: e.ToMs}
@@ -44,7 +44,7 @@ func outagesIn(all []excuse.Excuse, period span, tenant string) (parts []listedO
 	return parts
 }
 
-func partsIn(all []excuse.Excuse, period span) (parts []excuse.Excuse) {
+func partsIn(all []state.Outage, period span) (parts []state.Outage) {
 	for _, e := range all {
 		if e.FromMs < period.ToMs && e.ToMs > period.FromMs {
 			e.FromMs, e.ToMs = max(e.FromMs, period.FromMs), min(e.ToMs, period.ToMs)

@@ -24,7 +24,7 @@ func (s *Service) migrateProgress(ctx context.Context, tenant string, nowMs int6
 		if _, begun := storedProgress.Read(tx, tenant); begun || old.Seq == 0 {
 			return nil
 		}
-		old.Today, old.SettledMs = newDay(nowMs, old.Seq), nowMs
+		old.Today, old.SettledMs = newDay(nowMs, old.Seq, excusingRules), nowMs
 		whole, err := pack(&old)
 		storedProgress.Put(tx, tenant, stored{Legacy: whole})
 		return err
@@ -42,7 +42,7 @@ func (s *Service) migrateLegacy(ctx context.Context, at *fold, kept packed[legac
 	if err != nil {
 		return nil, err
 	}
-	old.fillIn(&p, t, at.excuser)
+	old.fillIn(&p, t, at.outages)
 	return &p, nil
 }
 

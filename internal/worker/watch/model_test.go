@@ -37,7 +37,7 @@ type modelled struct {
 	provenMs, untilMs, confirmedMs int64
 	// accused says that it has not been confirmed since a REJECTED, and everAccused that it has had one.
 	accused, everAccused bool
-	// rejectedMs dates its last REJECTED under each border, unless it has been confirmed under that one since.
+	// rejectedMs dates its last REJECTED under each border, unless it has been confirmed since. Each border leaves out the place of those.
 	rejectedMs [3]int64
 	// checks are the verdicts under its terms, and rejections all that were REJECTED.
 	checks, rejections int
@@ -95,7 +95,7 @@ func (m *model) verdict(name string, asked modelTerms, outcome api.Outcome) {
 		s.accused, s.everAccused, s.untilMs, s.rejections = true, true, 0, s.rejections+1
 		s.rejectedMs[asked.border] = m.nowMs
 	} else if inForce {
-		s.rejectedMs[asked.border] = 0
+		s.rejectedMs = [3]int64{}
 		s.accused, s.provenMs, s.untilMs = false, m.nowMs, m.nowMs+2000*int64(s.IntervalSeconds)
 	}
 	m.servers[name] = s

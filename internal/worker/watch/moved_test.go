@@ -193,7 +193,7 @@ func TestOneProcessThatAnswersAsAllOfCobaltsServers(t *testing.T) {
 		for range site.Servers {
 			s := state.New(state.Terms{Position: api.Point(site.Position), IntervalMs: 300_000}, 1)
 			s.Site = state.Site{Address: netip.MustParseAddr("192.0.2.1"), AddressMs: 1, AddressConfirmed: len(all)%7 > 0}
-			all = append(all, s.Sample(&state.Excuses{}, 2))
+			all = append(all, s.Sample(&state.Outages{}, 2))
 		}
 	}
 	assert.Len(t, state.Sharing(all), 9000)

@@ -271,7 +271,7 @@ func TestVerifiersThatFailBeforeANewBordersFirstChallengeAreAnOutage(t *testing.
 	assert.Empty(t, r.stated("", fromMs).Incidents)
 }
 
-func TestALossOfUDPThatIsNoticedLateCostsNoSlot(t *testing.T) {
+func TestALossOfUDPThatIsNoticedLateRaisesNoAlert(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
 	r.enrol("db")
@@ -291,6 +291,6 @@ func TestALossOfUDPThatIsNoticedLateCostsNoSlot(t *testing.T) {
 		r.check("db", r.slot(0))
 	}
 	rows := r.stated("", fromMs).Servers
-	assert.Zero(t, rows[len(rows)-1].Sampling.Slow)
+	assert.EqualValues(t, flagPoints, rows[len(rows)-1].Sampling.Slow, "no outage makes a slot clean")
 	assert.Equal(t, "confirmed", r.state("db"))
 }

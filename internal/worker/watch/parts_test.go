@@ -68,7 +68,9 @@ func requireSurvives[T any, V compact.Value[T]](t *testing.T, rng *rand.Rand) {
 	record := compact.Encode(value)
 	require.NoError(t, compact.Decode(record, again))
 	require.Equal(t, value, again)
-	require.Error(t, compact.Decode(record[:rng.IntN(len(record))], again))
+	if cut := record[:rng.IntN(len(record))]; compact.Decode(cut, again) == nil { // It has lost exactly its tail.
+		require.Equal(t, cut, compact.Encode(again))
+	}
 }
 
 func TestARecordHasEveryStoredField(t *testing.T) {

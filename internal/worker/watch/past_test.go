@@ -247,9 +247,9 @@ func TestAStatementNamesGapsAndCommitments(t *testing.T) {
 
 	statement := r.stated("", fromMs)
 	for _, want := range []string{
-		`Checked for their data and their key +1\n +of which.* 0\nChecked for their key only +1\n`, `Never confirmed +0`,
-		`confirmed +60.00% +1m `, `gap +35.00% +35s`, `web +not enrolled +2027-01-01 00:00:10 +2027-01-01 00:00:45 +35s`,
-		`0 +0 +0 +up to 50%`, `db +US-CO +Denver +2027-01-01 00:00:05 +2027-01-01 00:00:50 +1m +data`, `256000 bytes +45s or more +` + commitment(1).String(),
+		`Checked for their data and their key +1\n +of which.* 0\n +of which.* 0\nChecked for their key only +1\n`, `Never confirmed +0`,
+		`confirmed +92.30% +1m `, `gap +- +35s`, `which is 65.00% of their time`, `web +not enrolled +2027-01-01 00:00:10 +2027-01-01 00:00:45 +35s`,
+		`0 +0 +[12] +up to 50%`, `db +US-CO +Denver +2027-01-01 00:00:05 +2027-01-01 00:00:50 +1m +data`, `256000 bytes +45s or more +` + commitment(1).String(),
 	} {
 		assert.Regexp(t, want, wording.Text(statement))
 	}
@@ -302,15 +302,14 @@ func TestAStatementSaysWhatShareOfTheDataCouldHaveMoved(t *testing.T) {
 	r.setData("db", commitment(1).String())
 	slots := func(count int, slow uint8) *api.Statement {
 		for range count {
-			r.serve(interval / 2)
-			r.check("db", r.slot(slow))
+			r.answerSlot(r.slot(slow))
 		}
 		return r.stated("", fromMs)
 	}
-	assert.Equal(t, &api.Sampling{Slots: 24, UnnoticedPercent: 5}, slots(24, 0).Servers[0].Sampling)
+	assert.Equal(t, &api.Sampling{Slots: 24, Clean: 24, UnnoticedPercent: 1, UnnoticedPerMille: 7}, slots(24, 0).Servers[0].Sampling)
 	slots(18, 4)
 	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
-	assert.Regexp(t, `(?s)db +too often slow.* 43 +19 +0 +up to 50%`, wording.Text(slots(1, 4)))
+	assert.Regexp(t, `db .* 43 +24 +19 +0 +up to 2% +1, the longest 9m`, wording.Text(slots(1, 4)))
 }
 
 func TestACommitmentOfTheSecondReleaseGetsNoCreditUntilItIsRenewed(t *testing.T) {

@@ -10,11 +10,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/geo/region"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/worker/watch/compact"
-	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -53,8 +51,8 @@ func (p *progress) glances() iter.Seq2[string, state.Glance] {
 	}
 }
 
-// fold deals a tenant's verdicts, edits and time to its servers, and keeps their accounts. It does no I/O, and has no rule
-// for a server's state. Times are steady.
+// fold deals a tenant's verdicts, edits and time to its servers, and keeps their accounts. It does no I/O but through
+// judge, and has no rule for a server's state. Times are steady.
 //
 // A server is moved on only when it has an event, or when all are compared. Each event happens at LatestMs, which never
 // goes back. So one that is dated earlier, as an edit that was slow to be saved, comes right after what has been counted.
@@ -64,14 +62,16 @@ type fold struct {
 	tenant   string
 	snapshot *catalog.Snapshot
 	calendar *calendar
-	// nowMs is the time of the head that it is to reach, and record has the excuses up to then.
+	// nowMs is the time of the head that it is to reach, and record has the outages up to then.
 	nowMs   int64
-	record  excuse.Record
-	excuser *state.Excuser
+	record  state.OutageRecord
+	outages *state.OutageIndex
+	judge   *rejudger
 	// passed, if set, gets the proofs that verdicts end.
 	passed passedProofs
-	// rest is what todayEndMs last found.
-	rest span
+	// page is what todaysPage last found, for a Today that began at pageOfMs.
+	page     page
+	pageOfMs int64
 	// peeked is what peek last returned.
 	peeked state.Server
 }
@@ -85,8 +85,8 @@ func (f *fold) advance(toMs int64) {
 	f.LatestMs = max(f.LatestMs, f.SettledMs, toMs)
 }
 
-// add takes in the next verdict, which must be of Today. It calls border only if it needs the geometry of the verdict's.
-func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64, border func() (*region.Region, error)) error {
+// add takes in the next verdict, which must be of Today.
+func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 	f.advance(atMs)
 	stamp := strings.TrimSuffix(strings.TrimPrefix(rec.Challenge.Context, api.ServerContext), followUpSuffix)
 	asked := cmp.Or(f.enrolments[stamp], f.ended[stamp])
@@ -100,56 +100,75 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64, border fu
 			return nil
 		}
 	}
-	v, err := verdictOf(f.snapshot, f.excuser, asked, saved, rec, atMs)
+	v, err := verdictOf(f.snapshot, asked, saved, rec, atMs)
 	if err != nil {
 		return err
 	}
+	defer f.flush(asked)
 	defer f.flush(now)
+	if v.Outcome == api.Rejected {
+		v.Sharper = f.judge.sharper(f.memory(now).Proofs, rec)
+	}
 	if f.enrolments[now.Stamp] == nil {
-		f.removed(now).Take(v, f.excuses(now))
-		return nil
+		f.removed(now).Take(v, f.outagesOf(now))
+	} else {
+		f.take(now, v, rec)
 	}
-	m := f.memory(now)
-	earlier, _ := m.Proofs.Find(state.Outside)
-	repeats := len(earlier.Discs) > 0 && len(v.Discs) > 0 && m.Confirmation.AtMs < earlier.AtMs
-	if repeats || m.Proofs.RejudgedUnder(v.Asked.Border) {
-		drawn, err := border()
-		if err != nil {
-			return err
-		}
-		v.Rejects = func(discs []api.Circle) bool { return drawn != nil && rejects(drawn, discs) }
-		if repeats && drawn != nil && onlyVaguer(drawn, earlier.Discs, v.Discs) {
-			v.Discs = earlier.Discs
-		}
+	if v.Outcome == api.Rejected {
+		f.noteRejected(asked, now, v)
 	}
-	f.take(now, v)
 	return nil
 }
 
 // take gives a verdict to a server that is enrolled.
-func (f *fold) take(s *server, v *state.Verdict) {
+func (f *fold) take(s *server, v *state.Verdict, rec *record.Record) {
 	m, a := f.settle(s, f.LatestMs)
 	if m.InForce(&v.Asked) {
 		f.Today.use(s.Region, v.Asked.Border, m.AtMs)
 	}
-	before := passedProof{m.Standing(m.AtMs, f.excuses(s)), m.Last.Cited, m.AtMs}
-	counts := m.Take(v, f.excuses(s))
-	a.Slots = a.Slots.Plus(counts.Slots)
-	if counts.Check {
-		a.Checks++
+	f.judge.lend(m)
+	before := passedProof{m.Standing(m.AtMs, f.outagesOf(s)), m.Last.Cited, m.AtMs}
+	counts := m.Take(v, f.outagesOf(s))
+	if !measuredDays.On(f.snapshot.Version()) {
+		m.ForgetUnclean()
 	}
-	if counts.Check && v.Outcome == api.Confirmed {
-		a.Confirmed++
-		a.Confirmation = v.Cited
-	}
-	standing := m.Standing(m.AtMs, f.excuses(s))
-	if f.passed != nil && before.Proven() && before.Standing != standing {
+	if f.passed != nil && before.Proven() && before.Standing != m.Standing(m.AtMs, f.outagesOf(s)) {
 		f.passed.add(xxhash.Sum64String(s.Name), before)
 	}
-	// A proof is an incident even if no time is ever counted under it.
-	if standing.Proven() {
-		atMs := max(m.AtMs, f.CountedMs)
-		a.add(state.Stretch{Standing: standing, FromMs: atMs, ToMs: atMs}, m, f.Today.After)
+	if counts.Check {
+		a.addCheck(v)
+	}
+	if counts.Check && a.Measured != nil {
+		a.Measured.addDistance(&rec.Judgement)
+	}
+	if slots := m.Terms.Slots(); counts.Slot != nil && a.Measured != nil {
+		a.Measured.addSlot(*counts.Slot, slots.LengthMs, span{a.FromMs, f.midnightMs()})
+	}
+	if v.Outcome == api.Rejected { // That is incident enough.
+		return
+	}
+	for _, proven := range m.ProvenNow() {
+		f.noteProof(a, s, proven, v)
+	}
+}
+
+// noteRejected makes a REJECTED an incident, even if no time is ever counted under it. It belongs to the enrolment that it was
+// asked of, or if that ended on an earlier day, to the name's present one in the same region.
+func (f *fold) noteRejected(asked, now *server, v *state.Verdict) {
+	for _, s := range [...]*server{asked, now} {
+		if s.Region == asked.Region && f.Today.Accounts.Has(s.version()) {
+			f.noteProof(f.Today.Accounts.Get(s.version()), s, state.Rejected, v)
+			return
+		}
+	}
+}
+
+// noteProof adds a moment to a version's account. A statement can cite a verdict only for the enrolment that it was made under.
+func (f *fold) noteProof(a *account, s *server, proven state.Standing, v *state.Verdict) {
+	atMs := max(f.LatestMs, f.CountedMs)
+	incident := a.add(state.Stretch{Standing: proven, FromMs: atMs, ToMs: atMs})
+	if incident.Cited.Seq <= f.Today.After && v.Asked.Enrolment == s.Stamp { // A statement of this day alone can cite only one from it.
+		incident.Cited = v.Cited
 	}
 }
 
@@ -166,7 +185,7 @@ func (f *fold) addRedacted(atMs int64, names []string) {
 	}
 }
 
-func (f *fold) excuses(s *server) *state.Excuses { return f.excuser.For(s.Region, s.Stamp) }
+func (f *fold) outagesOf(s *server) *state.Outages { return f.outages.For(s.Region, s.Stamp) }
 
 // memory returns that of an enrolled server, with its terms. One that 0.2.0 enrolled has no edit to begin it.
 func (f *fold) memory(s *server) *state.Server {
@@ -195,6 +214,9 @@ func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
 	}
 	if a == nil {
 		a = &account{FromMs: max(m.AtMs, f.CountedMs), Labels: s.Labels}
+		if f.Today.Rules == measuringRules {
+			a.Measured = new(measured)
+		}
 		f.Today.Accounts.Set(version, a)
 	}
 	f.pass(s, m, min(toMs, s.unmarkedEndMs()), func(next state.Stretch) {
@@ -202,7 +224,10 @@ func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
 		if next.FromMs >= next.ToMs {
 			return
 		}
-		a.add(next, m, f.Today.After)
+		a.add(next)
+		if s.Data != "" && a.Measured != nil {
+			a.Measured.addTime(m.Terms.Slots(), next, f.midnightMs())
+		}
 		if next.State == api.StateConfirmed {
 			f.Today.use(s.Region, m.Confirmation.Border, m.Confirmation.AtMs)
 		}
@@ -215,17 +240,19 @@ func (f *fold) pass(s *server, m *state.Server, toMs int64, count func(state.Str
 	if f.RewoundMs != 0 && s.ShortenedMs > toMs { // Wrong clocks dated it.
 		m.Terms.ShortenedMs = f.RewoundMs
 	}
-	f.awaitTerms(s, m, toMs)
+	if f.RewoundMs != 0 && s.Began.AtMs > toMs {
+		m.Terms.EditedMs = f.RewoundMs
+	}
 	for i, b := range f.borders[s.Region].since(m.AtMs) {
 		if i > 0 && b.fromMs > toMs {
 			break
 		}
 		if i > 0 {
-			m.Pass(b.fromMs, f.excuses(s), count)
+			m.Pass(b.fromMs, count)
 		}
 		m.Redraw(b.Border)
 	}
-	m.Pass(toMs, f.excuses(s), count)
+	m.Pass(toMs, count)
 }
 
 // close makes Today whole up to a time, or as far as it has come if that is later.
@@ -238,13 +265,22 @@ func (f *fold) close(toMs int64) {
 	f.Today.Last = f.Seq
 }
 
-// assumed returns all the excuses that the counting so far can have depended on.
-func (f *fold) assumed() []excuse.Excuse { return partsIn(f.record.All, span{0, f.LatestMs}) }
+// assumed returns all the outages that the folding so far can have depended on.
+func (f *fold) assumed() []state.Outage { return partsIn(f.record.All, span{0, f.LatestMs}) }
+
+func (f *fold) todaysPage() page {
+	if f.pageOfMs != f.Today.FromMs {
+		f.page = f.calendar.pageAt(f.Today.FromMs)
+		f.pageOfMs = f.Today.FromMs
+	}
+	return f.page
+}
 
 // todayEndMs is when Today's page ends, unless the clocks are set before that.
-func (f *fold) todayEndMs() int64 {
-	if f.rest.FromMs != f.Today.FromMs {
-		f.rest = span{f.Today.FromMs, f.calendar.pageAt(f.Today.FromMs).ToMs}
-	}
-	return f.rest.ToMs
+func (f *fold) todayEndMs() int64 { return f.todaysPage().ToMs }
+
+// midnightMs is when it would end if they never were. So no later step changes it.
+func (f *fold) midnightMs() int64 {
+	p := f.todaysPage()
+	return p.dayMs + dayMs - f.calendar.runs[p.run].aheadMs
 }

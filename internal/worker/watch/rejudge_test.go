@@ -9,9 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/worker/watch/state"
@@ -24,14 +22,19 @@ func rejectedInCasper(r *rig) *rig {
 	return r
 }
 
-// delayUnder moves Colorado's northern border, and has "a" delay its checks for as long as a proof lasts. It returns its state.
-func (r *rig) delayUnder(north float64) string {
-	r.serve(5 * time.Second)
+// drawUpTo gives the tenant a region like Colorado, with another northern border.
+func (r *rig) drawUpTo(name string, north float64) {
 	shape, err := region.Parse(fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[-109,37],[-102,37],[-102,%g],[-109,%[1]g],[-109,37]]]}`, north), region.Options{})
 	require.NoError(r.t, err)
 	require.NoError(r.t, r.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {
-		return catalog.PutRegion(tx, catalog.RegionID(cobalt, denver.Region), shape, instant(r.NowMs()))
+		return catalog.PutRegion(tx, catalog.RegionID(cobalt, name), shape, instant(r.NowMs()))
 	}))
+}
+
+// delayUnder moves Colorado's northern border, and has "a" delay its checks for as long as a proof lasts. It returns its state.
+func (r *rig) delayUnder(north float64) string {
+	r.serve(5 * time.Second)
+	r.drawUpTo(denver.Region, north)
 	require.NoError(r.t, r.storeNow(r.t.Context(), cobalt))
 	for range state.ProofLasts/state.Patience + 1 {
 		r.serve(state.Patience * interval)
@@ -48,6 +51,40 @@ func TestANewBorderEndsOutsideOnlyIfItMayHoldTheServer(t *testing.T) {
 	assert.NotEqual(t, "outside", r.delayUnder(44))
 }
 
+func TestNoEditOrBorderInBetweenEndsOutside(t *testing.T) {
+	for name, meanwhile := range map[string]func(*rig){
+		"a removal":               edits["removed and enrolled again"],
+		"another region and back": edits["another region and back"],
+		"a wide border":           func(r *rig) { require.NotEqual(t, "outside", r.delayUnder(44)) },
+		"a confirmation under a wide border": func(r *rig) {
+			r.delayUnder(48)
+			require.Equal(t, api.Confirmed, r.check("a", attempt{terms: r.asked("a")}))
+		},
+	} {
+		r := rejectedInCasper(newRig(t))
+		require.Equal(t, "outside", r.delayUnder(41.2))
+		meanwhile(r)
+		assert.Equal(t, "outside", r.delayUnder(41.3), name)
+	}
+}
+
+func TestARegionThatHoldsARejectedServerLeavesItFlagged(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	r.drawUpTo("wide", 44)
+	r.change("a", api.ServerChange{Region: "wide"})
+	assert.Equal(t, "unconfirmed flagged_before_edit", r.state("a"))
+}
+
+func TestARejectionThatHasExpiredLeavesTheFlagStanding(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	require.NotEqual(t, "outside", r.delayUnder(44))
+	r.expired = 1
+	assert.Equal(t, "outside", r.state("a"))
+	r.delayUnder(48)
+	require.Equal(t, api.Confirmed, r.check("a", attempt{terms: r.asked("a")}))
+	assert.NotEqual(t, "outside", r.state("a"))
+}
+
 func TestARemovedServerKeepsNoDiscs(t *testing.T) {
 	r := rejectedInCasper(newRig(t))
 	r.enrol("b")
@@ -59,12 +96,6 @@ func TestARemovedServerKeepsNoDiscs(t *testing.T) {
 		assert.Equal(t, []int{0}, r.storedDiscs())
 		require.Equal(t, api.Rejected, r.check("a", late))
 	}
-}
-
-func TestNoDiscsAreStoredWhileTheLastReleaseMayReadThem(t *testing.T) {
-	r := rejectedInCasper(newRigOn(t, catalogtest.NewAt(version.V2)))
-	require.NoError(t, r.storeNow(t.Context(), cobalt))
-	assert.Equal(t, []int{0}, r.storedDiscs())
 }
 
 // storedDiscs counts those of each stored rejection.

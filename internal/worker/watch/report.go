@@ -14,7 +14,6 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
-	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -92,7 +91,7 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 		return nil, err
 	}
 	report.To = instant(toMs)
-	outages := state.NewExcuser(dated(excusesOf(snapshot, tenant, s.Catalog.SteadyMs()), days))
+	outages := state.NewOutageIndex(dated(outageRecordOf(snapshot, tenant, s.Catalog.SteadyMs()), days))
 	for _, row := range rows {
 		if row.To = instant(min(toMs, cmp.Or(row.server.UntilMs, toMs))); row.To.After(row.From) {
 			row.noteGap(row.To)
@@ -104,14 +103,14 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 	return report, nil
 }
 
-// dated returns a record by the dates at which its excuses began.
-func dated(record excuse.Record, days *calendar) excuse.Record {
+// dated returns a record by the dates at which its outages began.
+func dated(record state.OutageRecord, days *calendar) state.OutageRecord {
 	record.All = slices.Clone(record.All)
 	for i, e := range record.All {
 		record.All[i].FromMs = days.DateOf(e.FromMs)
 		record.All[i].ToMs = record.All[i].FromMs + e.ToMs - e.FromMs
 	}
-	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	slices.SortStableFunc(record.All, func(a, b state.Outage) int { return cmp.Compare(a.FromMs, b.FromMs) })
 	return record
 }
 
@@ -181,7 +180,7 @@ func (s *Service) eachFormerOf(ctx context.Context, snapshot *catalog.Snapshot, 
 
 // wholeDayAt returns a stored day that has an account of every version in force at a steady time, or else an empty one.
 func (s *Service) wholeDayAt(ctx context.Context, snapshot *catalog.Snapshot, tenant string, ms int64) (day, error) {
-	none := newDay(0, 0)
+	none := newDay(0, 0, 0)
 	if sealOf(snapshot, tenant).RewoundMs != 0 { // The day may have been stored before it came.
 		return none, nil
 	}

@@ -26,11 +26,13 @@ func TestClocksThatLeaptBeforeTheUpgradeBlindNoFleet(t *testing.T) {
 		for _, step := range []time.Duration{ahead, -ahead} {
 			r.rounds(1, all, 0)
 			require.Equal(t, "confirmed", r.state("a"))
+			if step < 0 {
+				r.storeAsLegacy()
+			}
 			r.setClocksBeforeVersion2(step)
 		}
 		r.change("a", api.ServerChange{Labels: []string{"acme"}})
 		r.check("moves", casper)
-		r.storeAsLegacy()
 
 		r.store.Finish()
 		require.Equal(t, "unprovable service_outage", r.state("stops"))
@@ -73,7 +75,7 @@ func TestTimeThatWasServedUnderWrongDatesIsNotCountedAgain(t *testing.T) {
 	later := r.stated("", fromMs)
 	sinceMs := later.To.Sub(signed.To).Milliseconds()
 	require.Equal(t, signed.StateMs[api.StateConfirmed]+sinceMs, later.StateMs[api.StateConfirmed])
-	require.Equal(t, sinceMs, later.FlaggedMs)
+	require.Equal(t, signed.StateMs[api.StateSilent]+sinceMs, later.StateMs[api.StateSilent])
 	require.Empty(t, later.Gaps)
 }
 
@@ -92,7 +94,7 @@ func TestAnIntervalThatWasShortenedUnderWrongClocksHoldsAfterTheUpgrade(t *testi
 }
 
 // dayAcrossALeap returns the statements of one day from while clocks were ahead, and from after the upgrade.
-func dayAcrossALeap(t *testing.T, beforeUpgrade func(*rig)) (signed, later *api.Statement) {
+func dayAcrossALeap(t *testing.T, whileAhead func(*rig)) (signed, later *api.Statement) {
 	t.Helper()
 	r := newRigOn(t, catalogtest.NewAt(version.V1))
 	fromMs, running := r.NowMs(), map[string]attempt{"a": honest}
@@ -100,8 +102,8 @@ func dayAcrossALeap(t *testing.T, beforeUpgrade func(*rig)) (signed, later *api.
 	r.rounds(1, running, 0)
 	r.setClocksBeforeVersion2(30 * time.Hour)
 	signed = facts(t, r.Service, "", fromMs, fromMs+dayMs)
+	whileAhead(r)
 	r.setClocksBeforeVersion2(-30 * time.Hour)
-	beforeUpgrade(r)
 	r.store.Finish()
 	r.state("a")
 	r.rounds(5, running, 0)
@@ -118,14 +120,24 @@ func TestADayThatWasSignedWhileClocksWereAheadStaysThroughTheUpgrade(t *testing.
 func TestATenantIsAheadFromALeapUntilItIsRewound(t *testing.T) {
 	r := newRigOn(t, catalogtest.NewAt(version.V1))
 	r.enrol("a")
-	ahead := func() int {
-		r.state("a")
-		return TenantsAhead(r.Catalog.Snapshot(), r.Catalog.SteadyMs())
-	}
+	ahead := func() int { return TenantsAhead(r.Catalog.Snapshot(), r.Catalog.SteadyMs()) }
 	r.setClocksBeforeVersion2(72 * time.Hour)
+	r.state("a")
 	require.Zero(t, ahead())
 	r.setClocksBeforeVersion2(-72 * time.Hour)
 	require.Equal(t, 1, ahead())
-	r.store.Finish()
+	r.state("a")
 	require.Zero(t, ahead())
+}
+
+func TestAServerThatStopsAfterALeapBeforeTheUpgradeIsFlagged(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V1))
+	r.enrol("a")
+	r.rounds(1, map[string]attempt{"a": honest}, 0)
+	r.setClocksBeforeVersion2(10 * time.Hour)
+	r.check("a", honest)
+	r.setClocksBeforeVersion2(-10 * time.Hour)
+	r.state("a")
+	r.serve(5 * interval)
+	require.Equal(t, "silent stopped", r.state("a"))
 }

@@ -56,7 +56,6 @@ type rig struct {
 	epoch     uint64
 	uncovered bool
 	cutOff    time.Duration
-	noUDP     map[string]time.Duration
 	coverable bool
 	mu        sync.Mutex
 	saved     []ledger.Saved
@@ -226,8 +225,6 @@ func (r *rig) CutOff(context.Context, string, string, api.Point, time.Duration) 
 	return r.cutOff
 }
 
-func (r *rig) WithoutUDP(time.Duration) map[string]time.Duration { return r.noUDP }
-
 func (r *rig) Coverable(context.Context, string, string, api.Point) bool { return r.coverable }
 
 func (r *rig) Ready() error { return nil }
@@ -336,6 +333,15 @@ func (r *rig) state(name string) string {
 		}
 	}
 	return "not enrolled"
+}
+
+// unheard returns the time with no verdict of each server, by a statement up to now.
+func (r *rig) unheard(fromMs int64) map[string]time.Duration {
+	all := map[string]time.Duration{}
+	for _, row := range r.stated("", fromMs).Servers {
+		all[row.Name] += time.Duration(row.StateMs[api.StateSilent]) * time.Millisecond
+	}
+	return all
 }
 
 // followAll is one round of following, with its slow tenants.

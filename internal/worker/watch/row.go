@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/dataproof"
@@ -25,6 +26,8 @@ type part struct {
 	exact        bool
 	fromMs, toMs int64
 	counts
+	// days has what was measured in each of its days. It is empty if earlier rules counted them.
+	days []*measured
 }
 
 // counts are what accounts add up to.
@@ -32,7 +35,7 @@ type counts struct {
 	api.Times
 	checks, confirmed int
 	confirmation      state.Citation
-	slots             state.SlotCounts
+	slots             excusedSlots
 }
 
 func (c *counts) add(more counts) {
@@ -43,31 +46,24 @@ func (c *counts) add(more counts) {
 		c.StateMs[in] += ms
 	}
 	c.FlaggedMs, c.checks, c.confirmed = c.FlaggedMs+more.FlaggedMs, c.checks+more.checks, c.confirmed+more.confirmed
-	c.confirmation, c.slots = cmp.Or(more.confirmation, c.confirmation), c.slots.Plus(more.slots)
-}
-
-// sampling gives credit for many slots only to a server that was never flagged in them, and none for data that 0.2.0
-// committed, all of which a host may be able to guess.
-func (c *counts) sampling(guessable bool) *api.Sampling {
-	s := &api.Sampling{Slots: c.slots.Counted, Slow: c.slots.Slow, Missed: c.slots.Missed, UnnoticedPercent: state.UnnoticedPercent(c.slots.Counted)}
-	if c.confirmed == 0 || guessable {
-		s.UnnoticedPercent = 100
-	} else if c.FlaggedMs > 0 {
-		s.UnnoticedPercent = state.UnnoticedPercent(0)
-	}
-	return s
+	c.confirmation, c.slots = cmp.Or(more.confirmation, c.confirmation), c.slots.plus(more.slots)
 }
 
 // add takes in its next account, and reports whether that began a part. It keeps the citations that citable returns.
 func (h *history) add(version string, a *account, d *day, citable func(state.Citation) state.Citation) (began bool) {
 	next := part{version: version, exact: a.FromMs != 0, fromMs: cmp.Or(a.FromMs, d.FromMs), toMs: a.FromMs}
-	if n := len(h.parts); n == 0 || h.parts[n-1].version != version || h.parts[n-1].exact != next.exact || h.parts[n-1].toMs != next.fromMs {
+	if n := len(h.parts); n == 0 || !h.parts[n-1].goesOnAs(&next, a) {
 		h.parts, began = append(h.parts, &next), true
 	}
 	p := h.parts[len(h.parts)-1]
 	p.add(counts{checks: a.Checks, confirmed: a.Confirmed, confirmation: citable(a.Confirmation), slots: a.Slots})
+	if a.Measured != nil {
+		p.days = append(p.days, a.Measured)
+	}
 	for _, s := range a.Spells {
-		p.StateMs[s.State] += s.Ms
+		if s.Ms > 0 {
+			p.StateMs[s.State] += s.Ms
+		}
 		p.toMs += s.Ms
 		if s.Flagged() {
 			p.FlaggedMs += s.Ms
@@ -80,6 +76,13 @@ func (h *history) add(version string, a *account, d *day, citable func(state.Cit
 	}
 	return began
 }
+
+// goesOnAs reports whether the next account, which would begin a part, is more of this one.
+func (p *part) goesOnAs(next *part, a *account) bool {
+	return p.version == next.version && p.exact == next.exact && p.toMs == next.fromMs && p.isMeasured() == (a.Measured != nil)
+}
+
+func (p *part) isMeasured() bool { return len(p.days) > 0 }
 
 // note adds flagged time to the incident of that cause on that day or the one before, or else begins one.
 func (h *history) note(s spell, dayFromMs int64) {
@@ -94,7 +97,9 @@ func (h *history) note(s spell, dayFromMs int64) {
 	if open.Stretches += s.Stretches; open.ToMs == s.FromMs {
 		open.Stretches--
 	}
-	if open.ToMs, open.Ms = s.ToMs, open.Ms+s.Ms; s.State == api.StateOutside {
+	open.ToMs = max(open.ToMs, s.ToMs)
+	open.Ms += s.Ms
+	if s.State == api.StateOutside {
 		open.Cited = cmp.Or(open.Cited, s.Cited)
 	}
 }
@@ -128,23 +133,42 @@ func (h *history) rows() (rows []*row) {
 			next.IntervalSeconds = s.IntervalSeconds
 		}
 		if n := len(rows) - 1; n < 0 || !rows[n].To.Equal(next.From) || rows[n].Site != next.Site || rows[n].IntervalSeconds != next.IntervalSeconds ||
-			rows[n].dataSinceMs != s.DataSinceMs {
+			rows[n].dataSinceMs != s.DataSinceMs || rows[n].parts[0].isMeasured() != p.isMeasured() {
 			rows = append(rows, next)
 		}
 		r := rows[len(rows)-1]
 		r.counts.add(p.counts)
 		r.parts = append(r.parts, p)
 		r.To, r.Times, r.Checks, r.Confirmed = instant(p.toMs), r.counts.Times, r.counts.checks, r.counts.confirmed
-		if r.Proof == api.ProofData {
-			r.Sampling = r.counts.sampling(r.dataSinceMs == 0)
-		}
 		if commitment, err := dataproof.Parse(s.Data); err == nil && p.exact {
 			r.use(api.CommitmentUse{
 				Data: s.Data, Bytes: int64(commitment.Blocks) * dataproof.BlockSize, EnrolledAt: instant(s.DataSinceMs), From: next.From, To: r.To,
 			})
 		}
 	}
+	for _, r := range rows {
+		r.sumUp()
+	}
 	return rows
+}
+
+// sumUp gives a whole row its distance and its slots. Data that 0.2.0 committed gets no credit, as a host may be able to guess all of it.
+func (r *row) sumUp() {
+	var sum measured
+	slotMs := api.SlotLength(time.Duration(r.IntervalSeconds) * time.Second).Milliseconds()
+	for _, p := range r.parts {
+		for _, each := range p.days {
+			sum.join(each, slotMs)
+		}
+	}
+	r.MaxKmOutside = sum.maxKmOutside()
+	switch guessable := r.dataSinceMs == 0; {
+	case r.Proof != api.ProofData:
+	case r.parts[0].isMeasured():
+		r.Sampling = sum.sampling(span{r.From.UnixMilli(), r.To.UnixMilli()}, slotMs, r.Confirmed > 0, guessable)
+	default:
+		r.Sampling = r.counts.slots.sampling(r.Confirmed > 0 && !guessable, r.FlaggedMs > 0)
+	}
 }
 
 func (r *row) use(next api.CommitmentUse) {

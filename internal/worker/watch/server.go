@@ -93,6 +93,7 @@ func (s *server) terms() state.Terms {
 	return state.Terms{
 		Enrolment: s.Stamp, Key: s.Key, Region: s.Region, Position: s.Position, Data: s.Data, ExpectAddress: s.ExpectAddress,
 		IntervalMs: s.Interval().Milliseconds(), ShortenedMs: s.ShortenedMs, OldIntervalMs: 1000 * int64(s.OldSeconds), Unpolled: s.Unpolled && s.Data == "",
+		EditedMs: s.Began.AtMs,
 	}
 }
 

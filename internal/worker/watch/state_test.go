@@ -21,7 +21,7 @@ import (
 const (
 	patience, proofLasts   = state.Patience, state.ProofLasts
 	flagPoints, slowPoints = state.FlagPoints, state.SlowPoints
-	leastPeers, mostFormer = state.LeastPeers, state.MostFormer
+	leastPeers             = state.LeastPeers
 )
 
 var (
@@ -118,16 +118,6 @@ func TestSilenceIsCountedOnlyWhileTheServiceWorks(t *testing.T) {
 			r.uncovered = true
 			r.serve(10 * interval)
 			r.uncovered = false
-		},
-		"overload": func(r *rig) {
-			r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
-			for range 60 {
-				for _, name := range []string{"alive", "late"} {
-					_, err := r.agent(name).Check(r.t.Context())
-					require.ErrorContains(r.t, err, "full")
-				}
-				r.serve(5 * time.Second)
-			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -118,6 +118,10 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 		return nil, err
 	}
 	sum.date(statement)
+	statement.Rules = measuringRules
+	if err := s.describeBorders(ctx, snapshot, statement); err != nil {
+		return nil, err
+	}
 	if settings, ok := catalog.Cluster.Get(snapshot, catalog.SettingsID); ok {
 		statement.Speed = settings.Speed
 	}

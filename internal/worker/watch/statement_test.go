@@ -14,6 +14,7 @@ import (
 	"regioncheck/internal/base/apitest"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
@@ -72,13 +73,12 @@ func TestNoStatementEndsInTheFuture(t *testing.T) {
 	}
 }
 
-func TestAStatementHasTheTimesThatStatusesShowed(t *testing.T) {
+func TestAStatementHasTheTimesThatFollowFromTheLog(t *testing.T) {
 	const step = 10 * time.Second
 	r, rng, names := newRig(t), rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
 	fromMs := r.NowMs()
 	r.fail(23*time.Hour + 20*time.Minute)
 	r.enrol(names...)
-	shown := map[string]map[api.ServerState]int64{"a": {}, "b": {}, "c": {}}
 	for i := range 500 {
 		down := i%100 > 70
 		for n, name := range names {
@@ -89,16 +89,7 @@ func TestAStatementHasTheTimesThatStatusesShowed(t *testing.T) {
 		if i%50 == 0 {
 			require.NoError(t, r.followAll(t.Context()))
 		}
-		// No state changes in the middle of a step.
-		if r.fail(step / 2); !down {
-			r.skip(0) // A status counts silence only up to the last uptime entry.
-		}
-		status, err := r.status(t.Context(), cobalt)
-		require.NoError(t, err)
-		for _, s := range status.Servers {
-			shown[s.Name][s.State] += step.Milliseconds()
-		}
-		if r.fail(step / 2); (i+1)%100 <= 70 {
+		if r.fail(step); (i+1)%100 <= 70 {
 			require.NoError(t, r.uptimeRecorder.tick(t.Context()))
 			r.skip(0)
 		}
@@ -106,17 +97,37 @@ func TestAStatementHasTheTimesThatStatusesShowed(t *testing.T) {
 	statement := r.stated("", fromMs)
 	require.Len(t, statement.Servers, len(names))
 	for _, s := range statement.Servers {
-		var totalMs int64
-		for _, state := range api.ServerStates {
-			// A status cannot know of an outage in its first 20 s.
-			assert.InDelta(t, shown[s.Name][state], s.StateMs[state], 40_000, "%s %s", s.Name, state)
-			totalMs += s.StateMs[state]
-		}
-		assert.InDelta(t, shown[s.Name][api.StateConfirmed], s.StateMs[api.StateConfirmed], 100)
-		assert.Equal(t, 500*step.Milliseconds(), totalMs)
+		assert.Equal(t, r.timesByTheLog(s.Name, s.From.UnixMilli(), s.To.UnixMilli()), s.StateMs, s.Name)
+		assert.Equal(t, 500*step, s.To.Sub(s.From))
 	}
-	assert.Len(t, statement.StateMs, len(api.ServerStates))
+	assert.Len(t, statement.StateMs, 4)
 	assert.Len(t, statement.Outages, 5)
+}
+
+// timesByTheLog works a row out from the verdicts alone, second by second. The server has a key only, and has never been edited.
+func (r *rig) timesByTheLog(name string, fromMs, toMs int64) map[api.ServerState]int64 {
+	times, lastMs, next := map[api.ServerState]int64{}, map[api.Outcome]int64{}, 0
+	for ms := fromMs + 1; ms <= toMs; ms += 1000 {
+		for ; next < len(r.saved) && r.saved[next].TimeMs < ms; next++ {
+			rec, err := record.Decode(r.saved[next].Body)
+			require.NoError(r.t, err)
+			if rec.Challenge.Subject == name {
+				lastMs[rec.Judgement.Outcome] = r.saved[next].TimeMs
+			}
+		}
+		recent := func(outcome api.Outcome) bool { return ms-lastMs[outcome] <= 2*interval.Milliseconds() }
+		switch {
+		case recent(api.Rejected) && lastMs[api.Rejected] > lastMs[api.Confirmed]:
+			times[api.StateOutside] += 1000
+		case recent(api.Confirmed):
+			times[api.StateConfirmed] += 1000
+		case recent(api.Inconclusive):
+			times[api.StateUnprovable] += 1000
+		default:
+			times[api.StateSilent] += 1000
+		}
+	}
+	return times
 }
 
 func TestAStatementCountsAConfirmationForTwoIntervals(t *testing.T) {
@@ -181,10 +192,10 @@ func TestAStatementOfSeveralDays(t *testing.T) {
 		lines = append(lines, strings.Join(words, " "))
 	}
 	assert.Equal(t, []string{
-		"honest 57/57 confirmed 58h unprovable 2h",
-		"moved 6/21 confirmed 6h outside 18h", // until it lost the label
+		"honest 57/57 confirmed 58h silent 2h",
+		"moved 6/21 confirmed 6h outside 16h silent 2h", // until it lost the label
 		"removed 6/6 confirmed 6h",
-		"slow 0/57 unprovable 60h",
+		"slow 0/57 unprovable 58h silent 2h",
 	}, lines)
 	at := func(hours int64) time.Time { return instant(fromMs + hours*3600_000) }
 	require.Len(t, statement.Incidents, 1)
@@ -192,15 +203,17 @@ func TestAStatementOfSeveralDays(t *testing.T) {
 	assert.NotEmpty(t, rejection)
 	assert.Equal(t, api.Incident{
 		Server: "moved", Enrolment: statement.Servers[1].Enrolment, State: api.StateOutside,
-		From: at(18), To: at(36), LastedMs: 18 * 3600_000, Stretches: 1, Challenge: rejection,
+		From: at(18), To: at(36), LastedMs: 16 * 3600_000, Stretches: 2, Challenge: rejection,
 	}, statement.Incidents[0])
 	assert.Equal(t, []api.Gap{
 		{Server: "moved", Number: 2, From: at(36), To: at(72), LastedMs: 36 * 3600_000}, {Server: "removed", Number: 3, From: at(18), To: at(72), LastedMs: 54 * 3600_000},
 	}, statement.Gaps)
 	assert.Equal(t, []api.Outage{{From: at(23), To: at(26)}}, statement.Outages)
 	assert.Equal(t, []api.Outage{{From: at(0), To: at(12)}}, statement.Unrecorded)
-	assert.Equal(t, []api.BorderUse{{Region: "US-CO", Hash: catalog.ShapeID(r.colorado.Region.Hash()), From: at(12), To: at(71)}}, statement.Borders)
-	assert.Regexp(t, `moved +proven outside its region +2027-01-01 18:00:00 +2027-01-02 12:00:00 +18h +1 +`+rejection, wording.Text(statement))
+	assert.Equal(t, []api.BorderUse{{
+		Region: "US-CO", Hash: catalog.ShapeID(r.colorado.Region.Hash()), From: at(12), To: at(71), Owner: api.SharedBorder, Within: statement.Borders[0].Within,
+	}}, statement.Borders)
+	assert.Regexp(t, `moved +proven outside its region +2027-01-01 18:00:00 +2027-01-02 12:00:00 +16h +2 +`+rejection, wording.Text(statement))
 
 	r.expired = uint64(len(r.saved))
 	late := r.stated("acme", fromMs)
@@ -240,7 +253,7 @@ func TestTheProgressOfTheFirstReleaseIsCarriedOn(t *testing.T) {
 	r.serve(interval / 2)
 	assert.Equal(t, "outside", r.state("a"))
 	statement := r.stated("", fromMs)
-	assert.Equal(t, map[api.ServerState]int64{api.StateOutside: 30_000}, statement.StateMs)
+	assert.Equal(t, map[api.ServerState]int64{api.StateUnprovable: 30_000}, statement.StateMs, "that release kept no border with a REJECTED")
 	assert.Equal(t, []api.Outage{{From: instant(fromMs), To: instant(fromMs + 60_000)}}, statement.Unrecorded)
 }
 
@@ -274,8 +287,9 @@ func TestAnIncidentCitesOnlyAVerdictOfThePeriod(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
 	r.enrol("a")
+	r.skip(24*time.Hour - interval)
 	r.check("a", casper)
-	r.skip(25 * time.Hour)
+	r.skip(time.Hour)
 	cited := func(fromMs int64) string { return r.stated("", fromMs).Incidents[0].Challenge }
 	assert.Empty(t, cited(fromMs+dayMs))
 	r.check("a", casper)

@@ -31,7 +31,7 @@ func (f *fold) sweep(all []*server, visit func(own *fold, i int)) {
 		own := *f
 		own.progress = new(*f.progress)
 		own.Today.Borders = nil
-		own.excuser = f.excuser.Fork()
+		own.outages = f.outages.Fork()
 		for _, i := range *places {
 			visit(&own, int(i))
 			own.flush(all[i])
@@ -94,7 +94,7 @@ func (f *fold) compare(nowMs int64) {
 
 func (f *fold) samples(all []*server, nowMs int64) []state.Sample {
 	samples := make([]state.Sample, len(all))
-	f.sweep(all, func(own *fold, i int) { samples[i] = own.peek(all[i]).Sample(own.excuses(all[i]), nowMs) })
+	f.sweep(all, func(own *fold, i int) { samples[i] = own.peek(all[i]).Sample(own.outagesOf(all[i]), nowMs) })
 	return samples
 }
 

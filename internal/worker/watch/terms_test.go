@@ -86,7 +86,7 @@ func TestEachCommitmentHasItsOwnRow(t *testing.T) {
 	r.serve(interval / 2)
 	rows := r.stated("", fromMs).Servers
 	require.Len(t, rows, 2)
-	assert.Equal(t, []int{5, 100}, []int{rows[0].Sampling.UnnoticedPercent, rows[1].Sampling.UnnoticedPercent})
+	assert.Equal(t, []int{1, 100}, []int{rows[0].Sampling.UnnoticedPercent, rows[1].Sampling.UnnoticedPercent})
 }
 
 func TestAnIntervalThatIsTakenBackKeepsNoServerConfirmed(t *testing.T) {
@@ -99,7 +99,7 @@ func TestAnIntervalThatIsTakenBackKeepsNoServerConfirmed(t *testing.T) {
 	r.serve(45 * time.Second)
 	for range 2 { // Doing it again brings back no confirmation, and puts off no flag.
 		r.change("a", api.ServerChange{IntervalSeconds: 86400})
-		assert.Equal(t, "unprovable fits_site", r.state("a"))
+		assert.Equal(t, "silent new", r.state("a"))
 		r.change("a", api.ServerChange{IntervalSeconds: 20})
 		r.serve(20 * time.Second)
 	}
@@ -122,7 +122,7 @@ func TestAConfirmationEndsWithItsBorder(t *testing.T) {
 	r.draw(0)
 	r.check("moved", wide)
 	r.serve(10 * time.Second)
-	assert.Equal(t, []string{"outside", "silent new"}, []string{r.state("moved"), r.state("home")})
+	assert.Equal(t, []string{"unconfirmed two_places", "silent new"}, []string{r.state("moved"), r.state("home")})
 	assert.EqualValues(t, 20_000, r.stated("", fromMs).StateMs[api.StateConfirmed])
 }
 
@@ -134,7 +134,9 @@ func TestAStatementListsTheBorderOfAConfirmationFromTheDayBefore(t *testing.T) {
 	hash := r.draw(5)
 	r.check("a", attempt{terms: r.asked("a")})
 	r.skip(30 * time.Hour)
-	assert.Equal(t, []api.BorderUse{{Region: denver.Region, Hash: hash, From: instant(fromMs), To: instant(fromMs)}}, r.stated("", fromMs+dayMs).Borders)
+	borders := r.stated("", fromMs+dayMs).Borders
+	require.Len(t, borders, 1)
+	assert.Equal(t, []any{hash, instant(fromMs), instant(fromMs)}, []any{borders[0].Hash, borders[0].From, borders[0].To})
 }
 
 func TestAVerdictThatIsSavedAfterAnEditStillCountsAgainstTheName(t *testing.T) {
@@ -199,7 +201,9 @@ func TestCoordinatorsAgreeOnAnOutageThatIsRecordedLate(t *testing.T) {
 	r.flags()
 	r.uncovered = true
 	r.serve(5 * time.Second)
-	assert.Zero(t, r.stated("", fromMs).Servers[0].Sampling.Slow)
+	r.flags()
+	assert.Equal(t, 1, r.stated("", fromMs).Servers[0].Sampling.Slow)
+	assert.Zero(t, r.storedMemories()[r.edited().Stamp].Score.Points)
 }
 
 func TestNoEditClearsASharedAddress(t *testing.T) {
@@ -252,28 +256,14 @@ func TestOutagesInARowFlagNoAgentThatCanHaveSleptBetweenThem(t *testing.T) {
 	assert.Equal(t, "silent stopped", r.state("a"), "they do not hide a stopped one for ever")
 }
 
-func TestARejectionHoldsAgainWhateverBordersCameBetween(t *testing.T) {
-	for between, want := range map[int]string{1: "outside", state.MostRejections - 1: "outside", state.MostRejections: "unconfirmed two_places"} {
-		r := newRig(t)
-		r.enrol("moved")
-		r.draw(8)
-		r.check("moved", attempt{at: casper.at, terms: r.asked("moved")})
-		for wider := range between {
-			r.serve(5 * time.Second)
-			r.draw(1 + wider)
-			require.Equal(t, api.Rejected, r.check("moved", attempt{at: casper.at, terms: r.asked("moved")}))
-		}
-		r.draw(9)
-		r.check("moved", attempt{terms: r.asked("moved")})
+func TestVagueRejectionsUnderManyBordersDoNotPushOutASharpOne(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	for wider := range 2 * state.MostRejections {
 		r.serve(5 * time.Second)
-		require.Equal(t, "confirmed two_places", r.state("moved"))
-		r.draw(8)
-		assert.Equal(t, want, r.state("moved"), between)
-		r.check("moved", attempt{terms: r.asked("moved")})
-		r.draw(9)
-		r.draw(8)
-		assert.NotEqual(t, "outside", r.state("moved"), "it has been confirmed under that border")
+		r.draw(1 + wider)
+		require.Equal(t, api.Rejected, r.check("a", attempt{at: casper.at, access: 1200 * time.Microsecond, terms: r.asked("a")}))
 	}
+	assert.Equal(t, "outside", r.delayUnder(42))
 }
 
 func TestARemovalOfTheRegionThatWasNotDatedBlamesNoServer(t *testing.T) {

@@ -22,12 +22,14 @@ type total struct {
 	// usedBefore says that the label was in use before the period. It is set only if no server had it at the start.
 	usedBefore bool
 	// begun says that a day has been added.
-	begun       bool
-	after, last uint64
-	erased      int
-	histories   map[string]*history // by stamp
-	parts       int
-	borders     []borderUse
+	begun bool
+	// citesEarlier says that a release up to 0.5.1 counted one, and kept no dates of the verdicts to cite.
+	citesEarlier bool
+	after, last  uint64
+	erased       int
+	histories    map[string]*history // by stamp
+	parts        int
+	borders      []borderUse
 	// These are by run of the calendar, so that none spans a leap.
 	outages, unrecorded, earlier map[int][]listedOutage
 }
@@ -47,7 +49,8 @@ func (t *total) add(p page, d *day) {
 		return
 	}
 	t.unrecorded[p.run] = append(t.unrecorded[p.run], listedOutage{FromMs: p.FromMs, ToMs: d.FromMs}, listedOutage{FromMs: d.endMs(), ToMs: p.ToMs})
-	if d.Rules < countingRules {
+	t.citesEarlier = t.citesEarlier || d.Rules < excusingRules
+	if d.Rules < measuringRules {
 		t.earlier[p.run] = append(t.earlier[p.run], listedOutage{FromMs: d.FromMs, ToMs: d.endMs()})
 	}
 	if !t.begun {
@@ -204,7 +207,7 @@ func (t *total) statement(gone func(name string) uint64) (*api.Statement, []*row
 		return cmp.Or(cmp.Compare(a.Region, b.Region), a.From.Compare(b.From), cmp.Compare(a.Hash, b.Hash))
 	})
 	s.Outages, s.Unrecorded, s.CountedEarlier = t.shown(t.outages, regions), t.shown(t.unrecorded, nil), t.shown(t.earlier, nil)
-	s.CitesOnlyPeriod = len(t.earlier) == 0
+	s.CitesOnlyPeriod = !t.citesEarlier
 	return s, rows
 }
 
@@ -216,6 +219,9 @@ func (t *total) date(s *api.Statement) {
 	for i := range s.Servers {
 		r := &s.Servers[i]
 		both(&r.From, &r.To)
+		if r.Sampling != nil && r.Sampling.UncleanRuns > 0 {
+			moment(&r.Sampling.LongestUncleanFrom)
+		}
 		for j := range r.Commitments {
 			both(&r.Commitments[j].From, &r.Commitments[j].To)
 		}

@@ -2,7 +2,7 @@ package watch
 
 // A restore can bring back a progress from before some verdicts, and then remove those again: it applies every later
 // expiry and erasure. StoreProgress counts them first. Where that was not done, as when a list arrives late, their
-// absence must not be taken for silence.
+// absence must raise no alert.
 
 import (
 	"context"
@@ -53,7 +53,7 @@ func (s *Service) skipExpired(ctx context.Context, f *fold, head ledger.Head) er
 	var ended *day
 	if untilMs >= f.todayEndMs() {
 		ended = new(f.Today)
-		f.Today = newDay(untilMs, f.Seq)
+		f.Today = f.newDay(untilMs, f.Seq)
 		f.close(untilMs)
 	}
 	for len(f.edits) > 0 && f.edits[0].Seq < head.Expired {

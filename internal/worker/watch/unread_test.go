@@ -44,7 +44,7 @@ func TestVerdictsThatExpireAtARestoreAreCountedFirstOrElseUnrecorded(t *testing.
 	}
 }
 
-func TestChecksThatAreErasedUncountedAreNotSilence(t *testing.T) {
+func TestChecksThatAreErasedUncountedRaiseNoAlert(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
 	r.enrol("erased", "stopped")
@@ -59,6 +59,6 @@ func TestChecksThatAreErasedUncountedAreNotSilence(t *testing.T) {
 	}
 	statement := r.stated("", fromMs)
 	assert.Equal(t, 10, statement.Erased)
-	require.Len(t, statement.Incidents, 1)
-	assert.Equal(t, "stopped", statement.Incidents[0].Server)
+	assert.Empty(t, statement.Incidents)
+	assert.Equal(t, []string{"stopped"}, r.flags())
 }

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -34,50 +33,6 @@ func TestVerifiersThatStandInNeitherRaiseNorClearAFlag(t *testing.T) {
 	require.Equal(t, "unconfirmed slower_than_usual", r.state("moved"))
 	r.rounds(4, map[string]attempt{"honest": r.fromAfar(400, attempt{stretch: 1.8}), "moved": r.fromAfar(400, hiding)}, 0)
 	assert.Equal(t, []string{"moved"}, r.flags())
-}
-
-func (r *rig) loseAllUDP() {
-	r.noUDP = map[string]time.Duration{}
-	for _, v := range r.colorado.Verifiers {
-		r.noUDP[v.Verifier] = 5 * time.Second
-	}
-}
-
-func TestALossOfUDPExcusesOnlyWhatItCanHaveCaused(t *testing.T) {
-	r := newRig(t)
-	fromMs := r.NowMs()
-	all := map[string]attempt{"unheard": firewalled, "proxied": {nat: true, access: 20 * time.Millisecond}, "moved": casper}
-	for name, a := range all {
-		a.terms = func(terms *challenge.Terms) { terms.IssuedMs = r.NowMs() }
-		all[name] = a
-	}
-	r.enrol("unheard", "proxied", "moved", "stopped")
-	r.loseAllUDP()
-	r.rounds(5, all, 0)
-	assert.Equal(t, []string{"moved", "stopped"}, r.flags())
-	assert.Empty(t, r.stated("", fromMs).Outages)
-
-	r.noUDP = nil
-	r.rounds(3, all, 0)
-	assert.Equal(t, []string{"moved", "proxied", "stopped", "unheard"}, r.flags())
-}
-
-func TestASlotIsNotSlowForVerifiersThatLackedUDP(t *testing.T) {
-	r := newRig(t)
-	fromMs := r.NowMs()
-	r.enrol("db")
-	r.setData("db", commitment(1).String())
-	r.slots(3, 0)
-	r.loseAllUDP()
-	lost := r.slot(0)
-	lost.lost = slices.Repeat([]api.Discard{api.DiscardMissing}, len(r.colorado.Verifiers))
-	for range 20 {
-		r.serve(interval / 2)
-		r.check("db", lost)
-	}
-	rows := r.stated("", fromMs).Servers
-	assert.Zero(t, rows[len(rows)-1].Sampling.Slow)
-	assert.Empty(t, r.flags())
 }
 
 func TestWitnessesThatANewRegionLeavesNoRoomDoNotScoreAServer(t *testing.T) {
@@ -143,26 +98,4 @@ func TestAServerWithDataHasAnIntervalBeyondItsNextChallenge(t *testing.T) {
 	assert.Empty(t, r.flags())
 	serve(1)
 	assert.Equal(t, "silent stopped", r.state("db"))
-}
-
-func TestARenewalDuringACheckCostsNoSlotUnlessItIsAHabit(t *testing.T) {
-	r := newRig(t)
-	fromMs := r.NowMs()
-	r.enrol("db")
-	r.setData("db", commitment(1).String())
-	r.slots(3, 0)
-	for want := range 3 {
-		r.serve(interval / 2)
-		r.setData("db", commitment(2).String())
-		r.check("db", r.slot(0))
-		r.setData("db", commitment(1).String())
-		r.slots(2, 0)
-		missed := 0
-		for _, row := range r.stated("", fromMs).Servers {
-			if row.Sampling != nil {
-				missed += row.Sampling.Missed
-			}
-		}
-		assert.Equal(t, want, missed)
-	}
 }

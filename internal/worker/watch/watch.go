@@ -3,12 +3,14 @@
 //
 // A server's state is a function of three things in the ledger: the versions of its enrolment, the tenant's
 // verdicts, and the record of the service's own outages. So every coordinator reaches the same
-// one. Package state has the rules for one server. This one deals events to servers (progress.go), stores how far it has
+// one. What a statement counts follows from the first two alone.
+//
+// Package state has the rules for one server. This one deals events to servers (progress.go), stores how far it has
 // come (store.go, resume.go), says how all stand (census.go) and what has changed (tell.go), and adds up days (calendar.go, total.go).
 //
 // A coordinator has a Service in each of its two processes. The one in the worker has Mount and Run, which are nearly all
 // of this package. The one in the coordinator's own process has only MountAgents and RunBesideChecks: it gives agents their
-// challenges and records the service's own faults, through package serving. That needs the verifiers' health, and must not
+// challenges and records the service's outages, through package serving. That needs the verifiers' health, and must not
 // wait for the worker.
 package watch
 
@@ -53,8 +55,6 @@ type Config struct {
 	Log     *slog.Logger
 	// Probe calls the coordinator's public address as an agent would. Only RunBesideChecks needs it.
 	Probe func(context.Context) error
-	// Entrances, if set, are called too once agents use them.
-	Entrances serving.Entrances
 }
 
 // Service is one coordinator's part in watching all tenants' servers. It is safe for concurrent use.
@@ -73,8 +73,6 @@ type Service struct {
 	serverDays int
 	// partRecords is how many a stored part has, and stepBytes about the most of them that one entry of the log has.
 	partRecords, stepBytes int
-	// twiceBytes is the largest progress that is stored in both forms before cluster version 2. With a day, they must fit one change.
-	twiceBytes int
 	// claimLasts is for how long another coordinator's store may stand still.
 	claimLasts time.Duration
 	// feedPages is how many a tenant's feed keeps.
@@ -87,11 +85,10 @@ type Service struct {
 func New(config Config) *Service {
 	agents := serving.New(serving.Config{
 		Ledger: config.Ledger, Catalog: config.Catalog, Checks: config.Checks, Fleet: new(enrolled), Keys: config.Keys, Probe: config.Probe, Log: config.Log,
-		Entrances: config.Entrances,
 	})
 	return &Service{
 		Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
-		partRecords: 1000, stepBytes: 512 << 10, twiceBytes: 6 << 20, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet,
+		partRecords: 1000, stepBytes: 512 << 10, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet,
 	}
 }
 
@@ -122,12 +119,7 @@ func (s *Service) MountAgents(router *web.Router) {
 // RunBesideChecks records the service's outages until ctx ends.
 func (s *Service) RunBesideChecks(ctx context.Context) {
 	always := func() bool { return true }
-	var jobs sync.WaitGroup
-	jobs.Go(func() { s.every(ctx, serving.TickEvery, always, "record uptime", s.serving.NewRecorder().Tick) })
-	jobs.Go(func() {
-		s.every(ctx, serving.TickEvery, always, "record the state of the agents' address", s.serving.NewEntranceProber().Tick)
-	})
-	jobs.Wait()
+	s.every(ctx, serving.TickEvery, always, "record uptime", s.serving.NewRecorder().Tick)
 }
 
 // Run follows the verdicts of tenants with servers whenever the coordinator is ready, until ctx ends.

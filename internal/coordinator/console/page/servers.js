@@ -12,7 +12,7 @@ const PAGE = 5000;
 /** @type {[string, Tone, string][]} */
 const states = [
   ["confirmed", "good", "proven inside its region"],
-  ["outside", "bad", "proven outside it"],
+  ["outside", "bad", "rejected, and not confirmed since"],
   ["unconfirmed", "unsure", "signs that it, or its data, is elsewhere"],
   ["unprovable", "accent", "no proof, and no fault seen"],
   ["silent", "idle", "no recent verdict"],
@@ -20,7 +20,7 @@ const states = [
 
 /** @type {Record<string, string>} What each cause, or state with none, means. The worst is first. */
 const meanings = {
-  outside: "It was proven to be outside its region.",
+  outside: "It was proven to be outside its region, and has not been confirmed since.",
   two_places: "Its key answered from two places.",
   shared_address: "It answers from the same address as servers at a distant site.",
   not_at_site: "It was proven to be away from its stated site.",

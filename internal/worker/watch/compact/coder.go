@@ -152,6 +152,14 @@ func Pointer[T any](c *Coder, p **T) bool {
 	return *p != nil
 }
 
+// Tail is Pointer for the end of a record. One that is not set takes no room, so the record is as it was before it had a tail.
+func Tail[T any](c *Coder, p **T) bool {
+	if c.reading && c.in.Len() > 0 {
+		*p = new(T)
+	}
+	return *p != nil
+}
+
 // EachTime visits every time in a value, and may change it.
 func EachTime(value interface{ Code(*Coder) }, visit func(ms *int64)) {
 	value.Code(&Coder{onTime: visit})

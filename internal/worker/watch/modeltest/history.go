@@ -5,11 +5,7 @@
 // histories, and takes the model and an implementation through them side by side.
 package modeltest
 
-import (
-	"slices"
-
-	"regioncheck/internal/worker/watch/excuse"
-)
+import "slices"
 
 // Terms are what a server is enrolled as. Each number only names something.
 type Terms struct {
@@ -62,12 +58,15 @@ type Version struct {
 	FromMs int64
 }
 
+// A Downtime is an outage. It lasts from FromMs to ToMs, both included.
+type Downtime struct{ FromMs, ToMs int64 }
+
 // History is all that has happened to one name. No two of its versions and checks have the same time.
 type History struct {
 	Versions []Version
 	Checks   []Check
-	// Excuses are those that bear on it.
-	Excuses []excuse.Excuse
+	// Outages are those that bear on it.
+	Outages []Downtime
 }
 
 // until returns the history up to a time.
@@ -120,13 +119,13 @@ func (h History) after(ms int64) []Check { return h.Checks[len(h.until(ms).Check
 
 // troubled reports whether an outage touched a period.
 func (h History) troubled(fromMs, toMs int64) bool {
-	return slices.ContainsFunc(h.Excuses, func(e excuse.Excuse) bool { return e.FromMs <= toMs && fromMs <= e.ToMs })
+	return slices.ContainsFunc(h.Outages, func(e Downtime) bool { return e.FromMs <= toMs && fromMs <= e.ToMs })
 }
 
 // working returns how much of a period the server was enrolled, and the service worked for it.
 func (h History) working(fromMs, toMs int64) (ms int64) {
 	edges := []int64{fromMs, toMs}
-	for _, e := range h.Excuses {
+	for _, e := range h.Outages {
 		edges = append(edges, e.FromMs, e.ToMs)
 	}
 	for _, v := range h.Versions {
@@ -136,7 +135,7 @@ func (h History) working(fromMs, toMs int64) (ms int64) {
 	slices.Sort(edges)
 	for i := 1; i < len(edges); i++ {
 		from, to := edges[i-1], edges[i]
-		down := slices.ContainsFunc(h.Excuses, func(e excuse.Excuse) bool { return e.FromMs <= from && to <= e.ToMs })
+		down := slices.ContainsFunc(h.Outages, func(e Downtime) bool { return e.FromMs <= from && to <= e.ToMs })
 		if !down && !h.termsAt(from).Removed {
 			ms += to - from
 		}

@@ -1,10 +1,6 @@
 package modeltest
 
-import (
-	"slices"
-
-	"regioncheck/internal/worker/watch/excuse"
-)
+import "slices"
 
 // The manual's numbers.
 const (
@@ -88,11 +84,18 @@ func (h History) showed(afterMs int64, results ...Result) bool {
 	return slices.ContainsFunc(h.after(afterMs), func(c Check) bool { return slices.Contains(results, c.Result) })
 }
 
-// confirmed leaves no room. A confirmation lasts two of the shortest interval since, and ends with its terms.
 func (h History) confirmed(nowMs int64) bool {
-	c, found := h.last(h.confirms)
+	return h.confirmedBy(h.confirms, nowMs, Rejected, Elsewhere)
+}
+
+// signedConfirmed says what a statement counts. No outage or alert bears on that.
+func (h History) signedConfirmed(nowMs int64) bool { return h.confirmedBy(h.clean, nowMs, Rejected) }
+
+// confirmedBy leaves no room. A confirmation lasts two of the shortest interval since, and ends with its terms or with some results.
+func (h History) confirmedBy(confirms func(Check) bool, nowMs int64, endedBy ...Result) bool {
+	c, found := h.last(confirms)
 	shortestMs, _ := h.intervals(c.AtMs)
-	return found && nowMs-c.AtMs <= 2*shortestMs && !h.showed(c.AtMs, Rejected, Elsewhere) &&
+	return found && nowMs-c.AtMs <= 2*shortestMs && !h.showed(c.AtMs, endedBy...) &&
 		!slices.ContainsFunc(h.since(c.AtMs), func(v Version) bool { return !v.same(c.Asked) })
 }
 
@@ -111,40 +114,10 @@ func (h History) stands(proof Check) answer {
 	return answerOf(mostMs < 10*shortestMs, leastMs <= 10*longestMs)
 }
 
-// outside holds from a REJECTED until the server is confirmed. If that was under another border, it holds again if its own
-// returns before it has lapsed.
-func (h History) outside() (most answer) {
-	for _, proof := range h.Checks {
-		if proof.Result != Rejected {
-			continue
-		}
-		var here, elsewhere bool
-		for _, c := range h.after(proof.AtMs) {
-			here = here || h.confirms(c) && c.Asked.Border == proof.Asked.Border
-			elsewhere = elsewhere || h.confirms(c)
-		}
-		last, _ := h.last(h.confirms)
-		since := h.since(last.AtMs)
-		returned := slices.IndexFunc(since, func(v Version) bool { return v.Border == proof.Asked.Border })
-		stands := yes
-		switch {
-		case here, elsewhere && returned < 0:
-			continue
-		case elsewhere:
-			stands = h.until(max(last.AtMs, since[returned].FromMs)).stands(proof)
-		}
-		// It can lapse while another border is in force.
-		replaced := func(v Version) bool { return v.Border != proof.Asked.Border }
-		if slices.ContainsFunc(h.since(proof.AtMs), replaced) && h.stands(proof) != yes {
-			stands = min(maybe, stands)
-		}
-		// Only the latest REJECTED is sure to be kept, and one under a border that was not in force may not have been outside.
-		if h.showed(proof.AtMs, Rejected) || elsewhere && h.now().Border != proof.Asked.Border {
-			stands = min(maybe, stands)
-		}
-		most = max(most, stands)
-	}
-	return most
+// outside holds from a REJECTED until the server is confirmed. Every border of the model leaves out the place of a REJECTED.
+func (h History) outside() answer {
+	confirmation, _ := h.last(h.confirms)
+	return answerOf(h.showed(confirmation.AtMs, Rejected), false)
 }
 
 // notAtSite may turn into flagged_before_edit at a new enrolment.
@@ -198,72 +171,83 @@ func (h History) silent(nowMs, knownMs int64) answer {
 }
 
 // Sampling is what a server's slots add up to.
-type Sampling struct{ Counted, Slow, Missed int }
+type Sampling struct{ Slots, Clean, Slow int }
 
-// A score is the manual's table of points, applied to one slot after another.
-type score struct {
-	Sampling
-	// ordinary is what the points would be without the slots that are excused.
-	points, ordinary int
-	flagged          bool
-}
-
-func (s *score) add(points int, excused bool) {
-	if excused && points < 0 && s.points == s.ordinary {
-		return
+// sampling is known for a server that has never been edited. It counts each slot that began from the enrolment until a time.
+func (h History) sampling(nowMs int64) (s Sampling, known bool) {
+	first := h.Versions[0]
+	if !h.sameSlots() {
+		return s, false
 	}
-	s.points = min(max(s.points+points, 0), flagPoints)
-	if !excused {
-		s.ordinary = min(max(s.ordinary+points, 0), flagPoints)
-		s.Counted++
-	}
-	s.flagged = s.points == flagPoints || s.flagged && s.points > 0
-}
-
-// excused reports whether the slot that began at a time is, if the service had to work in it until another.
-func (h History) excused(startMs, untilMs int64) bool {
-	return slices.ContainsFunc(h.Excuses, func(e excuse.Excuse) bool { return e.Kind == excuse.Down && e.FromMs <= untilMs && startMs <= e.ToMs })
-}
-
-// score is known for a server whose slots and data have never changed. A missed slot is scored at the next verdict.
-func (h History) score() (s score, known bool) {
-	first := h.Versions[0].Terms
-	for _, v := range h.Versions {
-		if v.Border = first.Border; v.Terms != first || v.Data == 0 {
-			return s, false
+	counts := func(startMs int64) bool { return startMs >= first.FromMs && startMs < nowMs }
+	for startMs := first.slotStart(first.FromMs); startMs < nowMs; startMs += first.SlotMs {
+		if counts(startMs) {
+			s.Slots++
 		}
 	}
-	witnessed, nextMs := false, int64(0)
 	for _, c := range h.Checks {
-		startMs := first.slotStart(c.MomentMs)
-		for ; witnessed && nextMs < startMs; nextMs += first.SlotMs {
-			if !h.excused(nextMs, nextMs+first.SlotMs-1) {
-				s.add(slowPoints, false)
-				s.Missed++
-			}
-		}
-		nextMs = startMs + first.SlotMs
-		witnessed = witnessed || h.confirms(c)
-		excused := h.excused(startMs, c.MomentMs)
 		switch {
-		case c.Result == LetDown, c.Result != Confirmed && (!witnessed || excused):
-		case c.Slow && !excused:
-			s.add(slowPoints, false)
-			s.Slow++
-		case c.Slow:
-			s.add(slowPoints, true)
+		case !counts(first.slotStart(c.MomentMs)) || !h.inForce(c):
+		case h.clean(c):
+			s.Clean++
 		default:
-			s.add(-1, excused)
+			s.Slow++
 		}
 	}
 	return s, true
 }
 
-func (h History) slowData() answer {
-	if s, known := h.score(); known {
-		return answerOf(s.flagged, false)
+// clean reports whether a check earns confirmed time. With data, no edit may have come since its slot began.
+func (h History) clean(c Check) bool {
+	if c.MomentMs == 0 || !h.confirms(c) {
+		return h.confirms(c)
 	}
-	return answerOf(false, h.now().Data != 0)
+	versions := h.until(c.AtMs).Versions
+	last := len(versions) - 1
+	for last > 0 && versions[last].Border != versions[last-1].Border {
+		last--
+	}
+	return !c.Slow && versions[last].slotStart(c.MomentMs) >= versions[last].FromMs
+}
+
+// sameSlots reports whether it has data, and nothing but its border has ever changed.
+func (h History) sameSlots() bool {
+	first := h.Versions[0].Terms
+	return first.Data != 0 && !slices.ContainsFunc(h.Versions, func(v Version) bool {
+		v.Border = first.Border
+		return v.Terms != first
+	})
+}
+
+// slowData is known for a server with the same slots and border throughout. A missed slot is scored at the next verdict.
+func (h History) slowData() answer {
+	if !h.sameSlots() || len(h.Versions) > 1 {
+		return answerOf(false, h.now().Data != 0)
+	}
+	terms, points, flagged := h.now(), 0, false
+	add := func(more int) {
+		points = min(max(points+more, 0), flagPoints)
+		flagged = points == flagPoints || flagged && points > 0
+	}
+	witnessed, nextMs := false, int64(0)
+	for _, c := range h.Checks {
+		startMs := terms.slotStart(c.MomentMs)
+		for ; witnessed && nextMs < startMs; nextMs += terms.SlotMs {
+			if !h.troubled(nextMs, nextMs+terms.SlotMs-1) {
+				add(slowPoints)
+			}
+		}
+		nextMs = startMs + terms.SlotMs
+		witnessed = witnessed || h.confirms(c)
+		switch {
+		case c.Result == LetDown, !witnessed, h.troubled(startMs, c.MomentMs):
+		case c.Slow:
+			add(slowPoints)
+		default:
+			add(-1)
+		}
+	}
+	return answerOf(flagged, false)
 }
 
 // beforeEdit takes an edit since the last confirmation.

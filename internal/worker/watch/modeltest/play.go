@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"regioncheck/api"
-	"regioncheck/internal/worker/watch/excuse"
 )
 
 const secondMs = 1000
@@ -23,8 +22,8 @@ type Subject interface {
 	Take(Check)
 	// Disturb does something that must change nothing, such as a restart from what is stored, or a step of the date.
 	Disturb(*rand.Rand)
-	// Excuses are those that bear on the server. They are complete up to knownMs.
-	Excuses() (all []excuse.Excuse, knownMs int64)
+	// Outages are those that bear on the server. They are complete up to knownMs.
+	Outages() (all []Downtime, knownMs int64)
 	State() (api.ServerState, api.Cause)
 	// Account returns what it has counted since the enrolment.
 	Account() (confirmedMs int64, slots Sampling)
@@ -48,6 +47,8 @@ type Options struct {
 	Sites int
 	// Seconds is a history's length, and the state is compared once in LookEvery seconds.
 	Seconds, LookEvery int
+	// DayEnds is how often at most a day ends in it, at midnight or at a step of the date.
+	DayEnds int
 }
 
 // A play is one history in the making.
@@ -193,7 +194,7 @@ func (p *play) set(next Terms) {
 
 func (p *play) look() Row {
 	var knownMs int64
-	p.Excuses, knownMs = p.subject.Excuses()
+	p.Outages, knownMs = p.subject.Outages()
 	state, cause := p.subject.State()
 	row, allowed := rowOf(state, cause), p.Allowed(p.subject.NowMs(), knownMs)
 	switch {
@@ -228,22 +229,24 @@ func rowOf(state api.ServerState, cause api.Cause) Row {
 // compareAccounts needs to ask the model only once in each quarter of a second, since nothing happens in between.
 func (p *play) compareAccounts() {
 	confirmedMs, slots := p.subject.Account()
-	p.Excuses, _ = p.subject.Excuses()
-	var leastMs, mostMs int64
+	var wantMs int64
 	for ms := p.Versions[0].FromMs + 1; ms < p.subject.NowMs(); ms += secondMs / 4 {
-		if h := p.until(ms); h.confirmed(ms) {
-			mostMs += secondMs / 4
-			if h.Allowed(ms, ms)[0] == Assured {
-				leastMs += secondMs / 4
-			}
+		if p.until(ms).signedConfirmed(ms) {
+			wantMs += secondMs / 4
 		}
 	}
-	if confirmedMs < leastMs || confirmedMs > mostMs {
-		p.fail("it was confirmed for %d ms, which must be from %d to %d", confirmedMs, leastMs, mostMs)
+	if confirmedMs != wantMs {
+		p.fail("it was confirmed for %d ms, which must be %d", confirmedMs, wantMs)
 	}
-	if want, known := p.score(); known && slots != want.Sampling {
-		p.fail("its slots are %+v, and must be %+v", slots, want.Sampling)
+	// The end of a day can cost one slot.
+	if want, known := p.sampling(p.subject.NowMs()); known && !slots.lacksAtMost(want, p.DayEnds) {
+		p.fail("its slots are %+v, and must be %+v", slots, want)
 	}
+}
+
+func (s Sampling) lacksAtMost(want Sampling, slots int) bool {
+	lacking, clean, slow := want.Slots-s.Slots, want.Clean-s.Clean, want.Slow-s.Slow
+	return min(clean, slow) >= 0 && max(lacking, clean+slow) <= slots && lacking >= 0
 }
 
 func (p *play) note(format string, args ...any) {

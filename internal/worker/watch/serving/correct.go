@@ -1,7 +1,7 @@
 package serving
 
 // Before cluster version 2 steady time is the date. Clocks that leap ahead then leave an outage on record, which must not
-// excuse the true time as that passes through it.
+// mute the true time as that passes through it.
 
 import (
 	"cmp"

@@ -6,20 +6,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
 )
 
 const (
 	keptOutages = 5000
-	// everywhere is the area of an outage in all regions. Any other is a tenant and a region.
+	// everywhere is the area of an outage in all regions. Any other is a tenant and a region, or was a verifier in release 0.7.0.
 	everywhere = ""
-	// verifierArea and a name is the area of a verifier that had no UDP. No tenant's name begins so.
-	verifierArea = "#verifier/"
-	// backdatedMs is how long before its first refusal an outage can be dated.
-	backdatedMs = int64((slowestBeat + time.Second) / time.Millisecond)
 )
 
 // pastOutages have ids that sort by their ends.
@@ -35,7 +30,7 @@ type outage struct {
 	Undone correction `json:"undone,omitzero"`
 }
 
-// outageKind is the zero value for a fault.
+// outageKind is the zero value for a fault. Only releases up to 0.6.0 wrote others.
 type outageKind struct {
 	// Load says that agents were refused for load, and Slots that this kept some from the challenges of their slots.
 	Load  bool `json:"load,omitzero"`
@@ -51,66 +46,47 @@ var (
 	pause     = outageKind{Terms: true}
 	// widened stands for refused slots that are no longer kept one by one.
 	widened = outageKind{Slots: true}
-	// refusalKinds are those that an uptime entry can have. Only releases up to 0.6.0 put any but faults there.
-	refusalKinds = []outageKind{fault, overload, lostSlots}
 )
 
-// Excuses returns a tenant's, up to a steady time.
-func Excuses(snapshot *catalog.Snapshot, tenant string, nowMs int64) (record excuse.Record) {
+// Outages returns a tenant's, up to a steady time.
+func Outages(snapshot *catalog.Snapshot, tenant string, nowMs int64) (record state.OutageRecord) {
 	for _, o := range pastOutages.All(snapshot, "") {
-		record.All = append(record.All, o.corrected().excuses(tenant)...)
+		record.All = append(record.All, o.corrected().of(tenant)...)
 	}
 	if last, found := uptimes.Get(snapshot, uptimeID); found {
 		record.KnownMs = last.AtMs
 		for _, o := range last.openAt(nowMs) {
-			record.All = append(record.All, o.excuses(tenant)...)
+			record.All = append(record.All, o.of(tenant)...)
 		}
 	}
-	record.All = slices.Concat(record.All, lostSlotsOf(snapshot, tenant), summariesOf(snapshot, tenant))
-	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	slices.SortStableFunc(record.All, func(a, b state.Outage) int { return cmp.Compare(a.FromMs, b.FromMs) })
 	record.Open = goingOn(record.All, nowMs)
 	return record
 }
 
-// goingOn joins the listed excuses of each region, which must be in order, and returns those that have not ended by a time.
-func goingOn(all []excuse.Excuse, nowMs int64) (open []excuse.Excuse) {
+// goingOn joins the outages of each region, which must be in order, and returns those that have not ended by a time.
+func goingOn(all []state.Outage, nowMs int64) (open []state.Outage) {
 	latest := map[string]int{}
 	for _, e := range all {
 		switch i, known := latest[e.Region]; {
-		case !e.Listed() || e.FromMs > nowMs+skewMs:
+		case e.FromMs > nowMs+skewMs:
 		case known && e.FromMs <= open[i].ToMs+1:
 			open[i].ToMs = max(open[i].ToMs, e.ToMs)
 		default:
 			latest[e.Region] = len(open)
-			open = append(open, excuse.Excuse{Kind: e.Kind, Region: e.Region, FromMs: e.FromMs, ToMs: e.ToMs})
+			open = append(open, e)
 		}
 	}
-	return slices.DeleteFunc(open, func(e excuse.Excuse) bool { return e.ToMs < nowMs })
+	return slices.DeleteFunc(open, func(e state.Outage) bool { return e.ToMs < nowMs })
 }
 
-// excuses returns what an outage means to a tenant.
-func (o outage) excuses(tenant string) []excuse.Excuse {
-	if verifier, is := strings.CutPrefix(o.Area, verifierArea); is {
-		return []excuse.Excuse{{Kind: excuse.NoUDP, Verifier: verifier, FromMs: o.FromMs, ToMs: o.ToMs}}
-	}
+// of returns the outage, if it is one to a tenant.
+func (o outage) of(tenant string) []state.Outage {
 	region, own := strings.CutPrefix(o.Area, scoped(tenant, ""))
-	if !own && o.Area != everywhere || o.ToMs < o.FromMs {
+	if !own && o.Area != everywhere || o.ToMs < o.FromMs || o.outageKind == pause || o.outageKind == widened {
 		return nil
 	}
-	as := func(kind excuse.Kind, laterMs int64) excuse.Excuse {
-		return excuse.Excuse{Kind: kind, Region: region, FromMs: o.FromMs + laterMs, ToMs: o.ToMs + laterMs}
-	}
-	switch o.outageKind {
-	case pause:
-		return nil
-	case overload:
-		return []excuse.Excuse{as(excuse.Refusing, 0)}
-	case lostSlots: // A host may have seen the challenge of the slot in which it was refused, so only later ones are excused.
-		return []excuse.Excuse{as(excuse.Refusing, 0), as(excuse.LostSlots, backdatedMs)}
-	case widened:
-		return []excuse.Excuse{as(excuse.LostSlots, 0)}
-	}
-	return []excuse.Excuse{as(excuse.Down, 0)}
+	return []state.Outage{{Region: region, FromMs: o.FromMs, ToMs: o.ToMs}}
 }
 
 // touches reports whether two make one outage together.

@@ -3,6 +3,7 @@ package serving
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -18,14 +19,15 @@ import (
 	"regioncheck/internal/coordinator"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
-	"regioncheck/internal/protocol/wire"
-	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
 )
 
 const (
 	cobalt = "cobalt"
 	region = "US-CO"
 )
+
+var errUnforeseen = errors.New("a fault")
 
 // A rig has two coordinators on one catalog and clock, and the servers "db", which has data, and "web".
 type rig struct {
@@ -36,27 +38,20 @@ type rig struct {
 	db, web  *Server
 	one, two *node
 
-	doors  doors
 	epoch  uint64
 	dateMs int64
-	saved  map[wire.ChallengeID]bool
 }
 
 // A node is a coordinator whose answers the test decides.
 type node struct {
 	*Recorder
-	prober *EntranceProber
-	rig    *rig
+	rig *rig
 
 	refusal, unready, unanswered error
 	uncovered                    bool
 	cutOff                       time.Duration
-	noUDP                        map[string]time.Duration
-	// probing is called during a probe.
-	probing func()
-	// during is called while a challenge is being made, and last is its ask.
-	during func(context.Context) error
-	last   *coordinator.ServerAsk
+	// last is the ask for the last challenge.
+	last *coordinator.ServerAsk
 }
 
 func newRig(t *testing.T, seconds int) *rig {
@@ -66,7 +61,7 @@ func newRig(t *testing.T, seconds int) *rig {
 
 func newRigAt(t *testing.T, v version.Cluster, seconds int) *rig {
 	t.Helper()
-	r := &rig{t: t, store: catalogtest.NewAt(v), doors: doors{}, epoch: 1, dateMs: 1_800_000_000_000, saved: map[wire.ChallengeID]bool{}}
+	r := &rig{t: t, store: catalogtest.NewAt(v), epoch: 1, dateMs: 1_800_000_000_000}
 	r.store.Clock = func() int64 { return r.dateMs }
 	var err error
 	r.keys, err = keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
@@ -87,17 +82,9 @@ func (r *rig) newNode() *node {
 	n := &node{rig: r}
 	n.Recorder = New(Config{
 		Ledger: r, Catalog: catalog.New(r.store), Checks: n, Fleet: r, Keys: r.ring, Log: slog.New(slog.DiscardHandler),
-		Probe: n.probe, Entrances: r.doors,
+		Probe: func(context.Context) error { return n.unanswered },
 	}).NewRecorder()
-	n.prober = n.NewEntranceProber()
 	return n
-}
-
-func (n *node) probe(context.Context) error {
-	if n.probing != nil {
-		n.probing()
-	}
-	return n.unanswered
 }
 
 func (r *rig) Now() ledger.Instant { return ledger.Instant{Epoch: r.epoch, Ms: r.dateMs} }
@@ -106,27 +93,13 @@ func (r *rig) Head(context.Context, string) (ledger.Head, error) {
 	return ledger.Head{TimeMs: r.dateMs}, nil
 }
 
-func (r *rig) Find(_ context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
-	return ledger.Saved{}, r.saved[id], nil
-}
-
-func (r *rig) Server(_ *catalog.Snapshot, _, name string) (*Server, bool) {
-	s, found := map[string]*Server{"db": r.db, "web": r.web}[name]
-	return s, found
-}
-
 func (r *rig) Needs(*catalog.Snapshot) (needs Needs) {
 	needs.Add(cobalt, &r.db.Server)
 	return needs
 }
 
-func (n *node) IssueForServer(ctx context.Context, _ string, ask *coordinator.ServerAsk) (*api.Challenge, error) {
+func (n *node) IssueForServer(_ context.Context, _ string, ask *coordinator.ServerAsk) (*api.Challenge, error) {
 	n.last = ask
-	if n.during != nil {
-		if err := n.during(ctx); err != nil {
-			return nil, err
-		}
-	}
 	return &api.Challenge{ID: fmt.Sprint(ask.Slot)}, n.refusal
 }
 
@@ -137,8 +110,6 @@ func (n *node) Ready() error                                              { retu
 func (n *node) CutOff(context.Context, string, string, api.Point, time.Duration) time.Duration {
 	return n.cutOff
 }
-
-func (n *node) WithoutUDP(time.Duration) map[string]time.Duration { return n.noUDP }
 
 // ask returns a text that differs whenever a slot's id would.
 func (n *node) ask(s *Server) (id string, err error) {
@@ -181,7 +152,6 @@ func (r *rig) pass(d time.Duration) {
 		for _, n := range []*node{r.one, r.two, r.one} {
 			require.NoError(r.t, n.Catalog.Load(r.t.Context()))
 			require.NoError(r.t, n.Tick(r.t.Context()))
-			require.NoError(r.t, n.prober.Tick(r.t.Context()))
 		}
 	}
 }
@@ -196,11 +166,10 @@ func (r *rig) poll(ask func() (more bool)) {
 func (r *rig) endSlot() { r.poll(func() bool { return true }) }
 
 // untilMoment asks nothing.
-func (r *rig) untilMoment() slot {
+func (r *rig) untilMoment() {
 	now := r.db.slotAt(r.nowMs())
 	secret, _ := r.one.secretOf(now.StartMs)
 	r.poll(func() bool { return r.nowMs() < now.moment(secret) })
-	return now
 }
 
 // ids returns those that db gets from either coordinator in the rest of its slot.
@@ -216,13 +185,8 @@ func (r *rig) ids() (all []string) {
 	return all
 }
 
-// excuses returns those of one kind that are for one enrolment, or with no stamp those for all.
-func (r *rig) excuses(kind excuse.Kind, stamp string) []excuse.Excuse {
-	return slices.DeleteFunc(r.all(), func(e excuse.Excuse) bool { return e.Kind != kind || e.Stamp != stamp })
-}
+func (r *rig) all() []state.Outage { return Outages(r.one.Catalog.Snapshot(), cobalt, r.nowMs()).All }
 
-func (r *rig) all() []excuse.Excuse { return Excuses(r.one.Catalog.Snapshot(), cobalt, r.nowMs()).All }
-
-func covers(all []excuse.Excuse, ms int64) bool {
-	return slices.ContainsFunc(all, func(e excuse.Excuse) bool { return e.FromMs <= ms && ms <= e.ToMs })
+func covers(all []state.Outage, ms int64) bool {
+	return slices.ContainsFunc(all, func(e state.Outage) bool { return e.FromMs <= ms && ms <= e.ToMs })
 }

@@ -18,8 +18,8 @@ const (
 
 // slotID names one slot of one enrolment.
 type slotID struct {
-	Stamp   string `json:"stamp"`
-	StartMs int64  `json:"start_ms"`
+	Stamp   string
+	StartMs int64
 }
 
 // A slot is the time in which a server is owed one challenge.

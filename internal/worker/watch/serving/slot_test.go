@@ -9,11 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger/steady"
 	"regioncheck/internal/protocol/record/recordtest"
-	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -91,20 +89,6 @@ func TestASlotIsServedUnderANewBorderFromBeforeItsMoment(t *testing.T) {
 	assert.Equal(t, "border 1", r.two.last.Slot.Border)
 }
 
-func TestBeforeVersion2AChangeOfTermsGivesNoSecondChallengeAndStoresNothingNew(t *testing.T) {
-	for name, change := range changes {
-		r := newRigAt(t, version.V1, 60)
-		r.untilMoment()
-		_, err := r.one.ask(r.db)
-		require.NoError(t, err)
-		change(r, 0)
-		assert.Empty(t, r.ids(), name)
-		assert.Len(t, r.ids(), 1, name)
-		assert.Empty(t, notedArea(r.one.Catalog.Snapshot(), cobalt, region).Earlier)
-		assert.Zero(t, lostRows.Revision(r.one.Catalog.Snapshot()))
-	}
-}
-
 func TestNoSlotIsServedUnderABorderThatARecoveryHasPutBack(t *testing.T) {
 	r := newRig(t, 60)
 	colorado := recordtest.NewColorado(t).Region
@@ -121,7 +105,6 @@ func TestNoSlotIsServedUnderABorderThatARecoveryHasPutBack(t *testing.T) {
 
 	require.NoError(t, r.one.Catalog.RedoBorders(t.Context()))
 	assert.Empty(t, r.ids(), "the slot's moment was under the border that came back")
-	assert.NotEmpty(t, r.excuses(excuse.Down, r.db.Stamp))
 	require.Len(t, r.ids(), 1)
 	assert.Equal(t, catalog.ShapeID(colorado.Hash()), r.two.last.Slot.Border)
 }
@@ -143,7 +126,7 @@ func TestANewEpochGivesASlotNoSecondChallenge(t *testing.T) {
 		_, err = r.two.ask(r.db)
 		require.NoError(t, err)
 		assert.InDelta(t, r.dateMs-state.LeadMs, r.two.last.Slot.IssuedMs, float64(TickEvery.Milliseconds()), "it has the new date")
-		down := r.excuses(excuse.Down, "")
+		down := r.all()
 		require.Len(t, down, 1)
 		assert.LessOrEqual(t, down[0].ToMs-down[0].FromMs, (slowestBeat + time.Second).Milliseconds(), "a step of the date is no outage")
 	}
@@ -160,7 +143,7 @@ func TestASlotKeepsItsMomentWhenTheSealingKeyIsReplaced(t *testing.T) {
 	assert.Empty(t, r.all())
 }
 
-func TestASlotWhoseSealingKeyIsGoneIsExcused(t *testing.T) {
+func TestASlotWhoseSealingKeyIsGoneHasNoChallenge(t *testing.T) {
 	for name, then := range map[string]func(*rig, string){
 		"revoked": func(r *rig, old string) {
 			require.NoError(t, r.keys.Find(old).Revoke())
@@ -173,27 +156,28 @@ func TestASlotWhoseSealingKeyIsGoneIsExcused(t *testing.T) {
 		r.pass(TickEvery)
 		then(r, old)
 		r.pass(TickEvery)
-		refusedMs := r.nowMs()
 		_, err := r.one.ask(r.db)
 		var problem *api.Problem
 		require.ErrorAs(t, err, &problem)
 		assert.Equal(t, api.SlotPoll(r.db.Interval()), problem.RetryAfter(), "agents ask no more often")
 		assert.Empty(t, r.ids(), name)
-		assert.True(t, covers(r.excuses(excuse.Down, r.db.Stamp), refusedMs), name)
 		assert.Len(t, r.ids(), 1, name)
-		assert.Empty(t, r.excuses(excuse.Refusing, ""), "other servers are not excused")
 	}
 }
 
-func TestAHostEarnsNoExcuseByMovingItsSlotBackToASealingKeyThatIsGone(t *testing.T) {
+func TestOnlyTheFirstChallengeOfASlotDrawsOnItsShare(t *testing.T) {
 	r := newRig(t, 60)
-	for range 2 {
-		r.rotate()
-		r.pass(time.Minute)
+	var owed []bool
+	ask := func(refusal error) {
+		r.one.refusal = refusal
+		_, err := r.one.ask(r.web)
+		require.Equal(t, refusal, err)
+		owed = append(owed, r.one.last.Owed)
 	}
-	r.db.IntervalSeconds, r.db.EditedMs = 86_400, r.nowMs()
-	_, err := r.one.ask(r.db)
-	require.ErrorContains(t, err, "sealing key")
-	r.pass(slowestBeat)
-	assert.Empty(t, r.all())
+	ask(errUnforeseen)
+	ask(nil)
+	ask(nil)
+	r.pass(30 * time.Second)
+	ask(nil)
+	assert.Equal(t, []bool{true, true, false, true}, owed)
 }

@@ -1,7 +1,6 @@
 package serving
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/worker/watch/excuse"
 )
 
 func TestTimeInWhichNoCoordinatorIsAnsweredAtItsAddressIsAnOutage(t *testing.T) {
@@ -26,7 +24,7 @@ func TestTimeInWhichNoCoordinatorIsAnsweredAtItsAddressIsAnOutage(t *testing.T) 
 	toMs := r.nowMs()
 	r.one.unanswered = nil
 	r.pass(time.Minute)
-	down := r.excuses(excuse.Down, "")
+	down := r.all()
 	require.Len(t, down, 1)
 	assert.InDelta(t, fromMs-500, down[0].FromMs, 500)
 	assert.InDelta(t, toMs+500, down[0].ToMs, 500)
@@ -59,8 +57,8 @@ func TestALossOfUDPIsRecordedByWhicheverCoordinatorSawIt(t *testing.T) {
 	r.pass(time.Second)
 	r.two.cutOff = 0
 	r.pass(3 * slowestBeat)
-	assert.True(t, covers(r.excuses(excuse.Down, ""), cutMs))
-	assert.False(t, covers(r.excuses(excuse.Down, ""), r.nowMs()))
+	assert.True(t, covers(r.all(), cutMs))
+	assert.False(t, covers(r.all(), r.nowMs()))
 }
 
 func TestOneTenantsOutagesDoNotPushOutAnothers(t *testing.T) {
@@ -76,7 +74,7 @@ func TestOneTenantsOutagesDoNotPushOutAnothers(t *testing.T) {
 	})
 	r.update(forgetOutages)
 	assert.Len(t, r.all(), 2)
-	assert.Len(t, Excuses(r.one.Catalog.Snapshot(), "other", 0).All, keptOutages-1)
+	assert.Len(t, Outages(r.one.Catalog.Snapshot(), "other", 0).All, keptOutages-1)
 }
 
 // Release 0.4.0 noted no terms, and may have served the border for long.
@@ -91,7 +89,7 @@ func TestATenantsBorderFromBeforeTermsWereNotedCanHaveAnOutage(t *testing.T) {
 		notedAreas.Delete(tx, scoped(cobalt, region))
 	})
 	r.pass(time.Minute)
-	assert.True(t, covers(r.excuses(excuse.Down, ""), r.nowMs()))
+	assert.True(t, covers(r.all(), r.nowMs()))
 }
 
 func TestBeforeVersion2ALeapThatIsUndoneExcusesNoLaterTime(t *testing.T) {
@@ -108,63 +106,21 @@ func TestBeforeVersion2ALeapThatIsUndoneExcusesNoLaterTime(t *testing.T) {
 	assert.True(t, covers(r.all(), r.nowMs()), "outages are recorded again")
 }
 
-// An agent keeps to a coordinator that answers, and takes a refusal for full verifiers to no other.
-func TestACoordinatorThatFailsItsProbeStillRecordsItsRefusals(t *testing.T) {
-	for _, v := range []version.Cluster{version.Floor, version.Newest} {
-		r := newRigAt(t, v, 60)
-		r.two.unanswered = errUnforeseen
-		r.two.refusal = errFull
-		r.dateMs += slowestBeat.Milliseconds() // It probes only if it is the first to find an uptime entry due.
-		require.NoError(t, r.two.Tick(t.Context()))
-		require.Error(t, r.two.unreachable)
-		r.endSlot()
-		whose := r.web.Stamp
-		for range 3 {
-			r.untilMoment()
-			refusedMs := r.nowMs()
-			for _, s := range []*Server{r.web, r.db} {
-				_, err := r.two.ask(s)
-				require.Error(t, err)
-			}
-			r.pass(slowestBeat)
-			assert.True(t, covers(r.excuses(excuse.Refusing, whose), refusedMs))
-			assert.True(t, covers(r.excuses(excuse.Down, r.db.Stamp), refusedMs))
-			r.endSlot()
+func TestTheRecordOfRefusalsIsDeletedOnceTheUpgradeIsFinished(t *testing.T) {
+	r := newRigAt(t, version.V3, 60)
+	left := func() (count int) {
+		r.pass(2 * time.Second)
+		for _, kind := range leftovers {
+			count += kind.Count(r.one.Catalog.Snapshot(), "")
 		}
-		assert.Equal(t, v == version.V1, len(r.excuses(excuse.LostSlots, "")) > 0)
-		assert.Empty(t, r.excuses(excuse.Down, ""))
-		assert.False(t, covers(r.excuses(excuse.Refusing, whose), r.nowMs()), "it has an end")
+		return count
 	}
-}
-
-func TestRecordingARefusalIsNoUptime(t *testing.T) {
-	r := newRig(t, 60)
-	r.one.unanswered, r.two.unanswered = errUnforeseen, errUnforeseen
-	r.two.refusal = errFull
-	fromMs := r.nowMs()
-	for range 12 {
-		_, err := r.two.ask(r.web)
-		require.Error(t, err)
-		r.pass(slowestBeat / 2)
-	}
-	down := r.excuses(excuse.Down, "")
-	require.Len(t, down, 1)
-	assert.True(t, covers(down, fromMs) && covers(down, r.nowMs()))
-}
-
-func TestRefusalsAreRecordedAfterAProbeThatHangsForTheWholeTick(t *testing.T) {
-	r := newRig(t, 60)
-	r.two.unanswered = context.DeadlineExceeded
-	r.two.refusal = errFull
-	r.pass(slowestBeat)
-	r.dateMs += slowestBeat.Milliseconds() // An uptime entry is due, and so a probe.
-	refusedMs := r.nowMs()
-	_, err := r.two.ask(r.web)
-	require.Error(t, err)
-	tick, end := context.WithCancel(t.Context())
-	r.two.probing = end
-	require.Error(t, r.two.Tick(tick))
-	r.two.probing = func() { t.Error("the next tick was spent on a probe too") }
-	r.pass(TickEvery)
-	assert.True(t, covers(r.excuses(excuse.Refusing, r.web.Stamp), refusedMs))
+	r.update(func(tx *catalog.Tx) {
+		for i := range 2 * leftoversAtOnce {
+			leftovers[i%len(leftovers)].Put(tx, fmt.Sprint(i), struct{}{})
+		}
+	})
+	require.Equal(t, 2*leftoversAtOnce, left())
+	r.store.Finish()
+	assert.Zero(t, left())
 }

@@ -7,10 +7,10 @@ import (
 	"regioncheck/internal/geo"
 )
 
-// Remove takes in a removal that is dated atMs, and returns the slots that it had missed. Its Terms stay those that it had.
+// Remove takes in a removal that is dated atMs. Its Terms stay those that it had.
 // It drops what tells where the server was, since the name may be erased.
-func (s *Server) Remove(atMs int64, x *Excuses) SlotCounts {
-	counts := s.leaveSlots(nil, x)
+func (s *Server) Remove(atMs int64, x *Outages) {
+	s.leaveSlots(nil, x)
 	if s.Site.Left != nil {
 		s.Trips.Usual = Usual{}
 		s.Score.Witnesses = Witnesses{}
@@ -21,24 +21,22 @@ func (s *Server) Remove(atMs int64, x *Excuses) SlotCounts {
 		return true
 	})
 	s.RemovedMs = atMs
-	return counts
 }
 
 // Wait moves a removed server on to a time. Nothing is counted for it.
 func (s *Server) Wait(toMs int64) { s.AtMs = max(s.AtMs, toMs) }
 
-// Edit takes in new terms, under which a removed name also returns. It returns the slots that were missed under the old.
-// Before and after are the excuses under each.
+// Edit takes in new terms, under which a removed name also returns. Before and after are the outages under each.
 //
 // Confirmations do not count under a new enrolment. The evidence against the server does, or a host could avoid every flag
 // by editing its servers.
-func (s *Server) Edit(next Terms, before, after *Excuses) (counts SlotCounts) {
+func (s *Server) Edit(next Terms, before, after *Outages) {
 	old := s.Terms
 	if s.RemovedMs != 0 {
-		s.Pace.comeBack(s.RemovedMs, s.AtMs, before.unserved)
+		s.Pace.comeBack(s.RemovedMs, s.AtMs, before.down)
 		s.RemovedMs = 0
 	} else {
-		counts = s.leaveSlots(&next, before)
+		s.leaveSlots(&next, before)
 	}
 	switch {
 	case next.Enrolment != old.Enrolment:
@@ -46,15 +44,17 @@ func (s *Server) Edit(next Terms, before, after *Excuses) (counts SlotCounts) {
 	case next.Data != old.Data:
 		s.endConfirmation()
 	}
+	if next.IntervalMs > old.IntervalMs && s.AtMs > s.Pace.CheckedMs+Patience*old.IntervalMs {
+		s.Pace.Fresh = true // Its last check has run out, and must not count again.
+	}
 	s.Terms = next
-	s.Confirmation.ForMs = min(s.Confirmation.ForMs, Patience*next.IntervalMs)
+	s.cutConfirmation(Patience * next.IntervalMs)
 	s.prolongProofs()
 	s.enterSlots(&old)
-	s.Pace.expect(next.IntervalMs, s.AtMs, after.unserved)
+	s.Pace.expect(next.IntervalMs, s.AtMs, after.down)
 	if next.Data != "" && (!sameSlots(&old, &next) || old.Data != next.Data) {
-		s.Pace.interrupt(s.AtMs, after.unserved)
+		s.Pace.interrupt(s.AtMs, after.down)
 	}
-	return counts
 }
 
 // endConfirmation has the server confirmed again.
@@ -62,7 +62,7 @@ func (s *Server) endConfirmation() {
 	if s.Confirmation.holds(s.AtMs - s.Confirmation.AtMs) {
 		s.Pace.Fresh = true
 	}
-	s.Confirmation.ForMs = 0
+	s.cutConfirmation(0)
 }
 
 // reenrol drops what was about the parts of the old enrolment that are replaced. A flag that rested on that stays as BeforeEdit.
@@ -74,9 +74,10 @@ func (s *Server) reenrol(next Terms) {
 	s.Terms = next
 	s.Pace.Fresh = true
 	s.Confirmation = Confirmation{Border: s.Confirmation.Border} // Its witnesses were chosen under that.
+	s.LastClean = nil
 	s.Last = LastCheck{NoData: s.Last.NoData}
 	s.Proofs = s.Proofs.each(func(p *Proof) bool {
-		p.Cited = Citation{} // A statement can cite a verdict only for the enrolment that it was made under.
+		p.Cited = p.Cited.onlySeq()
 		return p.Kind != ConfirmedAway && (p.Kind != Elsewhere || next.Position == old.Position)
 	})
 	if next.Region != old.Region {
@@ -90,7 +91,7 @@ func (s *Server) reenrol(next Terms) {
 	if moved || s.Pace.CheckedMs == 0 {
 		s.move(home)
 	}
-	if was.Flagged() && (moved || s.accusation() != was) {
+	if was.Flagged() && (moved || s.accusation() != was || was.State == api.StateOutside && next.Region != old.Region) {
 		s.prove(BeforeEdit)
 	}
 }
@@ -99,7 +100,7 @@ func (s *Server) reenrol(next Terms) {
 func (s *Server) accusation() Standing {
 	alone := s.Copy()
 	alone.Neighbours.Shared = false
-	standing := alone.standingAt(s.Pace.HeardMs, s.Pace.HeardMs, &Excuses{})
+	standing := alone.standingAt(s.Pace.HeardMs, s.Pace.HeardMs, &Outages{})
 	if standing.State == api.StateConfirmed && standing.Flagged() {
 		standing.State = api.StateUnconfirmed
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/modeltest"
 	"regioncheck/internal/worker/watch/state"
 )
@@ -42,40 +41,30 @@ type folded struct {
 	nowMs  int64
 	server *state.Server
 	terms  modeltest.Terms
-	record excuse.Record
+	record state.OutageRecord
 
 	confirmedMs int64
-	slots       state.SlotCounts
+	slots       modeltest.Sampling
 }
 
 func (f *folded) NowMs() int64 { return f.nowMs }
 
-// Pass records some outages as refusals in the region, with this server's slots among them.
 func (f *folded) Pass(ms int64, down bool) {
-	all := f.record.All
-	switch {
+	switch all := f.record.All; {
 	case !down:
 	case len(all) > 0 && all[len(all)-1].ToMs == f.nowMs:
-		for i := range all {
-			if all[i].ToMs == f.nowMs {
-				all[i].ToMs += ms
-			}
-		}
-	case f.nowMs%3 == 0:
-		f.record.All = append(f.record.All,
-			excuse.Excuse{Kind: excuse.Refusing, Region: "region", FromMs: f.nowMs, ToMs: f.nowMs + ms},
-			excuse.Excuse{Kind: excuse.Down, Region: "region", Stamp: f.server.Terms.Enrolment, FromMs: f.nowMs, ToMs: f.nowMs + ms})
+		all[len(all)-1].ToMs += ms
 	default:
-		f.record.All = append(f.record.All, excuse.Excuse{Kind: excuse.Down, FromMs: f.nowMs, ToMs: f.nowMs + ms})
+		f.record.All = append(f.record.All, state.Outage{FromMs: f.nowMs, ToMs: f.nowMs + ms})
 	}
 	f.nowMs += ms
 }
 
-func (f *folded) excusesOf(enrolment string) *state.Excuses {
-	return state.NewExcuser(excuse.Record{All: slices.Clone(f.record.All)}).For("region", enrolment)
+func (f *folded) outagesOf(enrolment string) *state.Outages {
+	return state.NewOutageIndex(state.OutageRecord{All: slices.Clone(f.record.All)}).For("region", enrolment)
 }
 
-func (f *folded) excuses() *state.Excuses { return f.excusesOf(f.server.Terms.Enrolment) }
+func (f *folded) outages() *state.Outages { return f.outagesOf(f.server.Terms.Enrolment) }
 
 // catchUp moves the server on only when something happens to it, so that it passes stretches of every length.
 func (f *folded) catchUp() {
@@ -83,7 +72,8 @@ func (f *folded) catchUp() {
 		f.server.Wait(f.nowMs)
 		return
 	}
-	f.server.Pass(f.nowMs, f.excuses(), func(s state.Stretch) {
+	f.server.Pass(f.nowMs, func(s state.Stretch) {
+		f.slots.Slots += f.server.Terms.Slots().Begun(s.FromMs, s.ToMs)
 		if s.State == api.StateConfirmed {
 			f.confirmedMs += s.ToMs - s.FromMs
 		}
@@ -100,7 +90,7 @@ func askedOf(t modeltest.Terms) state.Asked {
 
 func (f *folded) Set(next modeltest.Terms) modeltest.Terms {
 	asked := askedOf(next)
-	terms := state.Terms{Enrolment: asked.Enrolment, Key: "key", Region: asked.Region, Position: asked.Position, Data: asked.Data, IntervalMs: next.IntervalMs}
+	terms := state.Terms{Enrolment: asked.Enrolment, Key: "key", Region: asked.Region, Position: asked.Position, Data: asked.Data, IntervalMs: next.IntervalMs, EditedMs: f.nowMs}
 	if f.server == nil {
 		f.server = state.New(terms, f.nowMs)
 	} else {
@@ -122,9 +112,9 @@ func (f *folded) edit(next modeltest.Terms, terms state.Terms) {
 	}
 	switch {
 	case next.Removed:
-		f.slots = f.slots.Plus(f.server.Remove(f.nowMs, f.excuses()))
+		f.server.Remove(f.nowMs, f.outages())
 	case next.Border == f.terms.Border:
-		f.slots = f.slots.Plus(f.server.Edit(terms, f.excuses(), f.excusesOf(terms.Enrolment)))
+		f.server.Edit(terms, f.outages(), f.outagesOf(terms.Enrolment))
 	}
 }
 
@@ -148,10 +138,10 @@ func (f *folded) Take(c modeltest.Check) {
 	}
 	v.Best, v.Second, v.Anchor, v.NearestKm = reading, reading, reading, reading.NearKm
 	if c.MomentMs != 0 {
-		v.Slot = &state.Answers{MomentMs: c.MomentMs, Slow: map[string]uint8{"a": 0, "b": 0}}
+		v.Slot = &state.Answers{MomentMs: c.MomentMs, Slow: map[string]uint8{"a": 0, "b": 0}, Nearest: state.Witnesses{"a", "b"}}
 		switch {
 		case c.Result == modeltest.LetDown:
-			v.Slot.Slow = nil
+			v.Slot = &state.Answers{MomentMs: c.MomentMs}
 		case c.Slow:
 			v.Slot.Slow = map[string]uint8{"a": 4, "b": 4}
 		}
@@ -159,8 +149,17 @@ func (f *folded) Take(c modeltest.Check) {
 			v.Slot.Anchors = state.Witnesses{"a", "b"}
 		}
 	}
-	f.slots = f.slots.Plus(f.server.Take(v, f.excuses()).Slots)
+	f.server.Rejudge = rejectsAll
+	switch slot := f.server.Take(v, f.outages()).Slot; {
+	case slot == nil:
+	case slot.Clean:
+		f.slots.Clean++
+	default:
+		f.slots.Slow++
+	}
 }
+
+func rejectsAll(state.Proof) (outside, known bool) { return true, true }
 
 // Disturb stores the server, and loads it.
 func (f *folded) Disturb(*rand.Rand) {
@@ -173,14 +172,20 @@ func (f *folded) Disturb(*rand.Rand) {
 	f.server = loaded
 }
 
-func (f *folded) Excuses() ([]excuse.Excuse, int64) { return f.record.All, f.nowMs }
+func (f *folded) Outages() (all []modeltest.Downtime, knownMs int64) {
+	for _, o := range f.record.All {
+		all = append(all, modeltest.Downtime{FromMs: o.FromMs, ToMs: o.ToMs})
+	}
+	return all, f.nowMs
+}
 
 func (f *folded) State() (api.ServerState, api.Cause) {
-	standing := f.server.Standing(f.nowMs, f.excuses())
+	f.server.Rejudge = rejectsAll
+	standing := f.server.Standing(f.nowMs, f.outages())
 	return standing.State, standing.Cause
 }
 
 func (f *folded) Account() (int64, modeltest.Sampling) {
 	f.catchUp()
-	return f.confirmedMs, modeltest.Sampling(f.slots)
+	return f.confirmedMs, f.slots
 }

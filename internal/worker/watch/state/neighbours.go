@@ -53,13 +53,13 @@ type Sample struct {
 }
 
 // Sample returns the server's, as of a time.
-func (s *Server) Sample(x *Excuses, nowMs int64) Sample {
+func (s *Server) Sample(x *Outages, nowMs int64) Sample {
 	sample := Sample{home: s.home(), position: s.Terms.Position, claim: unproven}
 	if s.Trips.Second.measured() {
 		sample.reading = quicker(s.Trips.Second, s.Trips.SecondBefore)
 	}
 	seenMs := s.Site.AddressMs + s.Pace.waitedMs() - s.Pace.HeardMs
-	if !s.Site.Address.IsValid() || x.unserved.working(seenMs, nowMs) > Patience*s.Pace.IntervalMs {
+	if !s.Site.Address.IsValid() || x.down.working(seenMs, nowMs) > Patience*s.Pace.IntervalMs {
 		return sample
 	}
 	sample.network = NetworkOf(s.Site.Address)

@@ -32,7 +32,7 @@ type Pace struct {
 	// by any time for which it was removed.
 	CheckedMs int64 `json:"checked_ms,omitzero"`
 	HeardMs   int64 `json:"heard_ms"`
-	// Fresh says that it has had no check under its terms.
+	// Fresh says that it has had no check under its terms, or none that still counted when its interval was made longer.
 	Fresh bool `json:"fresh,omitzero"`
 	// Late counts the checks since CheckedMs that an edit overtook.
 	Late int `json:"late,omitzero"`
@@ -153,17 +153,7 @@ func (p *Pace) silentAfterMs(down downtime) int64 {
 		pauseMs = ReturnsMs
 	}
 	latestMs := down.after(fromMs, ProofLasts*max(p.IntervalMs, pauseMs))
-	lastMs := max(patientMs, down.unbroken(fromMs+p.IntervalMs, pauseMs, latestMs))
-	// A server that is refused a slot's challenge may not be offered the next for an interval.
-	for _, o := range down.since(fromMs) {
-		if o.fromMs > lastMs {
-			break
-		}
-		if o.own {
-			lastMs = max(lastMs, down.after(o.toMs, p.IntervalMs))
-		}
-	}
-	return lastMs
+	return max(patientMs, down.unbroken(fromMs+p.IntervalMs, pauseMs, latestMs))
 }
 
 func (p *Pace) silent(nowMs int64, down downtime) bool {

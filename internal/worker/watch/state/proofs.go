@@ -12,13 +12,10 @@ type Kind string
 
 // The kinds of proof.
 const (
-	// Outside is a REJECTED. It is Overruled while the server has since been confirmed under other borders only, or is promised
-	// to another region, and after ten intervals if its border has been replaced by one that its discs do not prove it outside.
-	// That flags nothing, until its border returns.
+	// Outside and Overruled are rejections: see rejections.go. One is Overruled once the server has been confirmed, rejected
+	// under another border or promised to another region.
 	Outside   Kind = "outside"
 	Overruled Kind = "overruled"
-	// Dropped stands for the rejections that there was no room for.
-	Dropped Kind = "dropped"
 	// Elsewhere says that two verifiers left its site out, and ConfirmedAway that they did so in its last confirmation.
 	Elsewhere     Kind = "elsewhere"
 	ConfirmedAway Kind = "confirmed_away"
@@ -31,25 +28,20 @@ const (
 	Shared Kind = "shared"
 )
 
-// MostRejections is for how many borders a server keeps one.
-const MostRejections = 5
-
 // A Proof is evidence against a server that rests on one check.
 type Proof struct {
 	Kind Kind `json:"kind"`
-	// AtMs is when it was made. It lapses once AgeMs is over LastsMs, but see Stands.
+	// AtMs is when it was made. Unless it is a rejection, it lapses once AgeMs is over LastsMs.
 	AtMs    int64 `json:"at_ms"`
 	AgeMs   int64 `json:"age_ms,omitzero"`
 	LastsMs int64 `json:"lasts_ms"`
-	// Only a rejection has these.
+	// Only a rejection has these. Cited is the sharpest REJECTED that proves the server outside Border. It has no Challenge
+	// if that is of another enrolment.
 	Border Hash     `json:"border,omitzero"`
 	Cited  Citation `json:"cited,omitzero"`
-	// Discs are those of its reports, by which it is judged against later borders. A removal drops them.
-	// It takes over those of the rejection before it, if its own are only vaguer.
+	// Discs are those of that verdict, if release 0.7.0 stored them. A removal drops them, since the name may be erased.
 	Discs []api.Circle `json:"discs,omitempty"`
 }
-
-func (p Proof) isRejection() bool { return p.Kind == Outside || p.Kind == Overruled }
 
 // Proofs are those that stand, the oldest first.
 //
@@ -75,11 +67,6 @@ func (all Proofs) has(kind Kind) bool {
 	return found
 }
 
-// RejudgedUnder reports whether any has discs from under another border.
-func (all Proofs) RejudgedUnder(border Hash) bool {
-	return slices.ContainsFunc(all, func(p Proof) bool { return len(p.Discs) > 0 && p.Border != border })
-}
-
 // each returns the proofs as change leaves them, without those for which it returns false.
 func (all Proofs) each(change func(*Proof) (keep bool)) (kept Proofs) {
 	for _, p := range all {
@@ -94,59 +81,16 @@ func (all Proofs) without(kinds ...Kind) Proofs {
 	return all.each(func(p *Proof) bool { return !slices.Contains(kinds, p.Kind) })
 }
 
-// with adds a proof in place of any that it repeats.
-func (all Proofs) with(next Proof) Proofs {
-	if !next.isRejection() {
-		return append(all.without(next.Kind), next)
-	}
-	if next.Kind == Outside {
-		all = all.overruled()
-	}
-	all = append(all.withoutRejection(next.Border), next)
-	if rejections := all.each((*Proof).isRejection); len(rejections) > MostRejections {
-		oldest, _ := rejections.Find(Overruled)
-		return all.withoutRejection(oldest.Border).with(oldest.as(Dropped))
-	}
-	return all
-}
-
-func (all Proofs) withoutRejection(border Hash) Proofs {
-	return all.each(func(p *Proof) bool { return !p.isRejection() || p.Border != border })
-}
-
-// as returns a proof of another kind that lapses when p does.
-func (p Proof) as(kind Kind) Proof {
-	return Proof{Kind: kind, AtMs: p.AtMs, AgeMs: p.AgeMs, LastsMs: p.LastsMs}
-}
-
-func (all Proofs) overruled() Proofs {
-	return all.each(func(p *Proof) bool {
-		if p.Kind == Outside {
-			p.Kind = Overruled
-		}
-		return true
-	})
-}
-
 // ageProofs takes in a check. It stands for the time since the last, but for no more than an agent may take.
-func (s *Server) ageProofs(v *Verdict, down downtime) {
+func (s *Server) ageProofs(down downtime) {
 	s.Proofs = s.Proofs.each(func(p *Proof) bool {
+		if p.IsRejection() {
+			return true
+		}
 		workedMs := down.working(max(p.AtMs, s.Pace.HeardMs), s.AtMs)
 		p.AgeMs += min(max(workedMs, 0), Patience*s.Pace.IntervalMs)
-		// A border that has been replaced may have been wrong, and not every honest server can be confirmed.
-		replaced := p.Border != Hash{} && p.Border != s.Border.Hash
-		if p.Kind == Outside && replaced && p.AgeMs > p.LastsMs && !v.leavesOutside(p) {
-			p.Kind = Overruled
-		}
-		return s.Stands(p)
+		return p.AgeMs <= p.LastsMs
 	})
-}
-
-// Stands reports whether a proof has yet to lapse. A REJECTED does not until a confirmation has followed it, because a server
-// that is outside can make every later check INCONCLUSIVE by adding delay.
-func (s *Server) Stands(p *Proof) bool {
-	confirmedSince := !s.Site.Refuted || s.Confirmation.AtMs >= p.AtMs
-	return p.AgeMs <= p.LastsMs || p.Kind == Outside || p.Kind == Overruled && !confirmedSince
 }
 
 // proof returns one that is made now.
@@ -155,29 +99,19 @@ func (s *Server) proof(kind Kind) Proof {
 }
 
 func (s *Server) prove(kind Kind) {
-	s.Proofs = s.Proofs.with(s.proof(kind))
+	s.Proofs = append(s.Proofs.without(kind), s.proof(kind))
 	if kind == Elsewhere || kind == ConfirmedAway || kind == BeforeEdit {
 		s.Site.Refuted = true
 	}
-}
-
-// reject takes in a REJECTED as Outside or Overruled.
-func (s *Server) reject(kind Kind, v *Verdict, cited Citation) {
-	rejection := s.proof(kind)
-	rejection.Border = v.Asked.Border
-	rejection.Cited = cited
-	if s.RemovedMs == 0 {
-		rejection.Discs = v.Discs
-	}
-	s.Proofs = s.Proofs.with(rejection)
-	s.Site.Refuted = true
 }
 
 // prolongProofs takes in an interval. A longer one has fewer checks, and a shorter one must not make a proof lapse sooner.
 func (s *Server) prolongProofs() {
 	lastsMs := ProofLasts * s.Terms.IntervalMs
 	s.Proofs = s.Proofs.each(func(p *Proof) bool {
-		p.LastsMs = max(p.LastsMs, lastsMs)
+		if !p.IsRejection() {
+			p.LastsMs = max(p.LastsMs, lastsMs)
+		}
 		return true
 	})
 	if seen := &s.Site.Seen; s.AtMs-seen.AtMs <= seen.LastsMs {
@@ -190,22 +124,6 @@ func (s *Server) Redraw(border Border) {
 	s.Border = border
 	if s.Confirmation.Border != border.Hash {
 		s.endConfirmation()
-	}
-	if s.Proofs.has(BeforeEdit) {
-		return
-	}
-	returned := slices.IndexFunc(s.Proofs, func(p Proof) bool { return p.Kind == Overruled && p.Border == border.Hash })
-	dropped, hasDropped := s.Proofs.Find(Dropped)
-	switch {
-	case returned >= 0:
-		rejection := s.Proofs[returned]
-		rejection.Kind = Outside
-		if later, outside := s.Proofs.Find(Outside); !outside || later.AtMs <= rejection.AtMs {
-			s.Proofs = s.Proofs.with(rejection)
-			s.Site.Refuted = true
-		}
-	case hasDropped && !s.Proofs.has(Outside) && s.Confirmation.Border != border.Hash: // It may have been under this one.
-		s.Proofs = s.Proofs.with(dropped.as(BeforeEdit))
 	}
 }
 

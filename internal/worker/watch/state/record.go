@@ -31,9 +31,7 @@ func (s *Server) Code(c *compact.Coder) {
 	s.Neighbours.Usual.code(c)
 	c.Bool(&s.Neighbours.Shared)
 	s.Pace.code(c)
-	c.Time(&s.Confirmation.AtMs)
-	compact.Int(c, &s.Confirmation.ForMs)
-	c.Array(s.Confirmation.Border[:])
+	s.Confirmation.code(c)
 	for i := range compact.List(c, &s.Proofs) {
 		s.Proofs[i].code(c)
 	}
@@ -41,6 +39,15 @@ func (s *Server) Code(c *compact.Coder) {
 	s.Trips.code(c)
 	s.Last.code(c)
 	s.Site.code(c)
+	if compact.Tail(c, &s.LastClean) { // Only from cluster version 4.
+		s.LastClean.code(c)
+	}
+}
+
+func (c *Confirmation) code(coder *compact.Coder) {
+	coder.Time(&c.AtMs)
+	compact.Int(coder, &c.ForMs)
+	coder.Array(c.Border[:])
 }
 
 func (p *Pace) code(c *compact.Coder) {
@@ -56,7 +63,7 @@ func (p *Pace) code(c *compact.Coder) {
 	c.Time(&p.AsleepMs)
 }
 
-// withDiscs follows the kind of a proof that has some. One that has none is stored as before cluster version 3.
+// withDiscs follows the kind of a proof that has some.
 const withDiscs = "+discs"
 
 func (p *Proof) code(c *compact.Coder) {
@@ -115,18 +122,25 @@ func (t *Score) code(c *compact.Coder) {
 	c.Time(&t.DoneMs)
 	compact.Int(c, &t.Points)
 	c.Bool(&t.Flagged)
-	compact.Int(c, &t.Troubled)
-	compact.Int(c, &t.Inherited)
+	// Releases up to 0.7.0 had more ways to score a slot. Their fields are skipped, and written as zeros.
+	var unused struct {
+		number int
+		ms     int64
+		flag   bool
+		hash   [12]byte
+		list   []struct{}
+	}
+	compact.Int(c, &unused.number)
+	compact.Int(c, &unused.number)
 	c.Time(&t.LearnsMs)
 	c.Time(&t.EditedMs)
-	for i := range compact.List(c, &t.Former) {
-		former := &t.Former[i]
-		c.Array(former.Data[:])
-		compact.Int(c, &former.Points)
-		c.Bool(&former.Flagged)
-		c.Time(&former.ClearsMs)
+	for range compact.List(c, &unused.list) {
+		c.Array(unused.hash[:])
+		compact.Int(c, &unused.number)
+		c.Bool(&unused.flag)
+		c.Time(&unused.ms)
 	}
-	c.Time(&t.HeldUntilMs)
+	c.Time(&unused.ms)
 }
 
 func (l *LastCheck) code(c *compact.Coder) {

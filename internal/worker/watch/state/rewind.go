@@ -6,13 +6,14 @@ import "regioncheck/internal/worker/watch/compact"
 // All that is held against it stays. Its last check has no known age, so it is not confirmed until the next.
 func (s *Server) Rewind(fromMs, toMs int64) {
 	removedMs := s.RemovedMs // By this its last version is found.
+	s.ForgetUnclean()
 	compact.EachTime(s, func(ms *int64) {
 		if *ms > toMs {
 			*ms -= fromMs - toMs
 		}
 	})
 	s.RemovedMs = removedMs
-	s.Confirmation.ForMs = 0
+	s.cutConfirmation(0)
 	s.Last.Spoiled = true
 	s.Score.LearnsMs = max(s.Score.LearnsMs, toMs)
 }

@@ -9,7 +9,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/dataproof"
-	"regioncheck/internal/worker/watch/excuse"
 )
 
 // What can become of a verifier's report, in place of a number of slow answers.
@@ -22,8 +21,9 @@ const (
 type watched struct {
 	*Server
 	now    int64
-	record excuse.Record
-	counts SlotCounts
+	record OutageRecord
+	// slot is the last that was answered.
+	slot *AnsweredSlot
 }
 
 func newWatched() *watched {
@@ -31,29 +31,29 @@ func newWatched() *watched {
 	terms.Data = "data"
 	w := &watched{Server: New(terms, 1), now: 1000}
 	w.play(1, api.Confirmed, 0, 0, 0)
-	w.counts = SlotCounts{}
 	return w
 }
 
-func (w *watched) excuses() *Excuses {
-	return NewExcuser(w.record).For(w.Terms.Region, w.Terms.Enrolment)
+func (w *watched) outages() *Outages {
+	return NewOutageIndex(w.record).For(w.Terms.Region, w.Terms.Enrolment)
 }
 
 // outage lasts for a second, in the slot that is so many from now.
 func (w *watched) outage(in int64) {
-	fromMs := w.Terms.slots().Start(w.now + in)
-	w.record.All = append(w.record.All, excuse.Excuse{FromMs: fromMs, ToMs: fromMs + 1000})
+	fromMs := w.Terms.Slots().Start(w.now + in)
+	w.record.All = append(w.record.All, Outage{FromMs: fromMs, ToMs: fromMs + 1000})
 }
 
 // play has so many slots in which each verifier has those slow answers. The first two that report are the best anchors.
 func (w *watched) play(slots int, outcome api.Outcome, slow ...int) {
 	for range slots {
 		w.now++
-		answers := &Answers{MomentMs: w.Terms.slots().Start(w.now) + 3000, Slow: map[string]uint8{}}
-		var anchors []string
+		answers := &Answers{MomentMs: w.Terms.Slots().Start(w.now) + 3000, Slow: map[string]uint8{}}
+		var anchors, tookPart []string
 		for i, n := range slow {
 			name := string(rune('a' + i))
 			if n != unfit {
+				tookPart = append(tookPart, name)
 				answers.Slow[name] = uint8(n)
 			}
 			if n != unfit && n != leftOut && outcome == api.Confirmed {
@@ -61,9 +61,10 @@ func (w *watched) play(slots int, outcome api.Outcome, slow ...int) {
 			}
 		}
 		copy(answers.Anchors[:], anchors)
+		copy(answers.Nearest[:], tookPart)
 		w.Wait(answers.MomentMs)
 		v := &Verdict{Outcome: outcome, Asked: Asked{Enrolment: w.Terms.Enrolment, Data: w.Terms.Data}, Slot: answers}
-		w.counts = w.counts.Plus(w.Take(v, w.excuses()).Slots)
+		w.slot = w.Take(v, w.outages()).Slot
 	}
 }
 
@@ -72,33 +73,50 @@ func (w *watched) moveTo(position api.Point) {
 	next := w.Terms
 	next.Enrolment += "+"
 	next.Position = position
-	w.Edit(next, w.excuses(), w.excuses())
-	w.now = next.slots().At(w.AtMs)
+	w.Edit(next, w.outages(), w.outages())
+	w.now = next.Slots().At(w.AtMs)
 }
 
-func (w *watched) standing() Standing { return w.Standing(w.AtMs, w.excuses()) }
+func (w *watched) standing() Standing { return w.Standing(w.AtMs, w.outages()) }
 
 func TestWhatASlotCountsFor(t *testing.T) {
 	for name, c := range map[string]struct {
 		outcome api.Outcome
 		slow    []int
-		want    SlotCounts
+		clean   bool
+		points  int
 	}{
-		"a burst or a liar at one witness":       {api.Confirmed, []int{12, 0, 0}, SlotCounts{Counted: 1}},
-		"one report lost":                        {api.Confirmed, []int{leftOut, 0, 0}, SlotCounts{Counted: 1}},
-		"a slow answer at both":                  {api.Confirmed, []int{1, 1, 1}, SlotCounts{Counted: 1, Slow: 1}},
-		"luck at another verifier":               {api.Confirmed, []int{1, 1, 0}, SlotCounts{Counted: 1, Slow: 1}},
-		"unlucky reports withheld":               {api.Confirmed, []int{leftOut, leftOut, 0}, SlotCounts{Counted: 1, Slow: 1}},
-		"an unlucky check spoiled":               {api.Inconclusive, []int{leftOut, leftOut, leftOut}, SlotCounts{Counted: 1, Slow: 1}},
-		"one slow answer at a lone witness":      {api.Confirmed, []int{unfit, 1, 1}, SlotCounts{Counted: 1}},
-		"two slow answers at a lone witness":     {api.Confirmed, []int{unfit, 2, 0}, SlotCounts{Counted: 1, Slow: 1}},
-		"both witnesses down":                    {api.Inconclusive, []int{unfit, unfit, 31}, SlotCounts{}},
-		"both witnesses down, and yet confirmed": {api.Confirmed, []int{unfit, unfit, 2}, SlotCounts{Counted: 1, Slow: 1}},
+		"a burst or a liar at one witness":       {api.Confirmed, []int{12, 0, 0}, true, 0},
+		"one report lost":                        {api.Confirmed, []int{leftOut, 0, 0}, true, 0},
+		"a slow answer at both":                  {api.Confirmed, []int{1, 1, 1}, false, SlowPoints},
+		"luck at another verifier":               {api.Confirmed, []int{1, 1, 0}, false, SlowPoints},
+		"unlucky reports withheld":               {api.Confirmed, []int{leftOut, leftOut, 0}, false, SlowPoints},
+		"an unlucky check spoiled":               {api.Inconclusive, []int{leftOut, leftOut, leftOut}, false, SlowPoints},
+		"one slow answer at a lone witness":      {api.Confirmed, []int{unfit, 1, 1}, false, 0},
+		"luck at the one that stands in":         {api.Confirmed, []int{unfit, 2, 0}, true, SlowPoints},
+		"luck at a third":                        {api.Confirmed, []int{unfit, 2, 2, 0}, false, SlowPoints},
+		"both witnesses down":                    {api.Inconclusive, []int{unfit, unfit, 31}, false, 0},
+		"both witnesses down, and yet confirmed": {api.Confirmed, []int{unfit, unfit, 2}, false, SlowPoints},
+		"a liar among those that rejected it":    {api.Rejected, []int{0, 31}, false, 0},
 	} {
 		w := newWatched()
 		w.play(1, c.outcome, c.slow...)
-		assert.Equal(t, c.want, w.counts, name)
+		assert.Equal(t, c.clean, w.slot.Clean, name)
+		assert.Equal(t, c.points, w.Score.Points, name)
 	}
+}
+
+func TestOnlyTheFirstVerdictOfASlotThatNoEditHasCutCounts(t *testing.T) {
+	w := newWatched()
+	w.now--
+	w.play(1, api.Confirmed, 0, 0)
+	assert.Nil(t, w.slot)
+
+	w.Terms.EditedMs = w.Terms.Slots().Start(w.now+1) + 1
+	w.play(1, api.Confirmed, 0, 0)
+	assert.Nil(t, w.slot)
+	w.play(1, api.Confirmed, 0, 0)
+	assert.NotNil(t, w.slot)
 }
 
 func TestAFlagLastsUntilTheScoreIsBackAtNone(t *testing.T) {
@@ -119,55 +137,31 @@ func TestAMissedSlotCountsUnlessTheServiceFailed(t *testing.T) {
 	}
 	w.now += 10
 	w.play(1, api.Inconclusive, leftOut, leftOut)
-	assert.Equal(t, SlotCounts{Counted: 7, Missed: 7}, w.counts)
+	assert.Equal(t, 7*SlowPoints, w.Score.Points)
 
 	w.now -= 3
 	w.play(3, api.Confirmed, 0, 0)
-	assert.Equal(t, 7, w.counts.Counted, "no slot is counted twice")
+	assert.Equal(t, 7*SlowPoints, w.Score.Points, "no slot is counted twice")
 
 	w.now += 14
 	w.play(1, api.Confirmed, 1, 1)
 	assert.True(t, w.Score.Flagged)
 }
 
-func TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers(t *testing.T) {
-	for name, c := range map[string]struct {
-		before, after bool
-		outcome       api.Outcome
-		slow          []int
-	}{
-		"clean":                 {true, true, api.Confirmed, []int{0, 0}},
-		"slow":                  {false, true, api.Confirmed, []int{5, 5}},
-		"slow, and unconfirmed": {false, false, api.Inconclusive, []int{5, 5}},
-		"reports lost":          {false, false, api.Confirmed, []int{leftOut, leftOut, 0}},
-	} {
-		w := newWatched()
-		if c.before {
-			w.play(FlagPoints/SlowPoints, api.Confirmed, 5, 5)
+func TestAnOutageNeitherRaisesNorClearsTheAlertAndMakesNoSlotClean(t *testing.T) {
+	for _, flagged := range []bool{false, true} {
+		w, slow := newWatched(), 5
+		if flagged {
+			w.play(FlagPoints/SlowPoints, api.Confirmed, slow, slow)
+			slow = 0
 		}
-		counts := w.counts
 		for range FlagPoints {
 			w.outage(1)
-			w.play(1, c.outcome, c.slow...)
-		}
-		assert.Equal(t, c.after, w.Score.Flagged, name)
-		assert.Equal(t, counts, w.counts, name)
-	}
-}
-
-func TestLuckySlotsInAnOutageClearNothingThatOtherSlotsAddedToAFullScore(t *testing.T) {
-	w := newWatched()
-	troubled := func(count, slow int) {
-		for range count {
-			w.outage(1)
 			w.play(1, api.Confirmed, slow, slow)
+			assert.Equal(t, slow == 0, w.slot.Clean)
 		}
+		assert.Equal(t, flagged, w.Score.Flagged)
 	}
-	troubled(FlagPoints/SlowPoints, 5)
-	w.play(FlagPoints/SlowPoints, api.Confirmed, 5, 5)
-	troubled(2*FlagPoints, 0)
-	assert.True(t, w.Score.Flagged)
-	assert.Equal(t, FlagPoints, w.Score.Points)
 }
 
 func TestAServerThatWasNeverConfirmedIsNotFlaggedForBeingFarFromItsVerifiers(t *testing.T) {
@@ -177,15 +171,6 @@ func TestAServerThatWasNeverConfirmedIsNotFlaggedForBeingFarFromItsVerifiers(t *
 	assert.False(t, w.Score.Flagged)
 }
 
-func TestOnlySlotsThatBeginInOrNextAfterLostSlotsAreExcused(t *testing.T) {
-	w := newWatched()
-	slots := w.Terms.slots()
-	w.record.All = []excuse.Excuse{{Kind: excuse.LostSlots, FromMs: slots.Start(w.now+2) + 1, ToMs: slots.Start(w.now + 4)}}
-	w.now += 10
-	w.play(1, api.Confirmed, 0, 0)
-	assert.Equal(t, SlotCounts{Counted: 8, Missed: 7}, w.counts)
-}
-
 func TestTheWitnessesOfAFormerSiteDoNotScoreAServer(t *testing.T) {
 	w := newWatched()
 	w.moveTo(pueblo)
@@ -193,7 +178,7 @@ func TestTheWitnessesOfAFormerSiteDoNotScoreAServer(t *testing.T) {
 	w.now += FlagPoints
 	w.play(1, api.Inconclusive, 31, 31)
 	assert.False(t, w.standing().Flagged())
-	assert.Zero(t, w.counts)
+	assert.Zero(t, w.Score.Points)
 
 	w.moveTo(denver.Position)
 	w.play(FlagPoints/SlowPoints, api.Inconclusive, 31, 31)
@@ -275,8 +260,8 @@ func TestTheChancesOfAFlag(t *testing.T) {
 			inADay, _ := moving(share, witnesses).flagged(day)
 			t.Logf("%d witnesses, %g%% moved: flagged in an hour %.4g, in a day %.4g", witnesses, 100*share, inAnHour, inADay)
 		}
-		for _, slots := range []int{hour, day} {
-			within, _ := moving(float64(UnnoticedPercent(slots))/100, witnesses).flagged(slots)
+		for slots, share := range map[int]float64{hour: 0.05, day: 0.01} {
+			within, _ := moving(share, witnesses).flagged(slots)
 			assert.Greater(t, within, 0.99)
 		}
 	}

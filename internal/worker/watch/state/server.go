@@ -3,17 +3,18 @@
 //
 // # Events
 //
-// Pass moves a Server's time on, and reports what it stood as meanwhile. Every other event happens at the time that it
+// Pass moves a Server's time on, and reports what was measured of it meanwhile. Every other event happens at the time that it
 // has reached: Take (a verdict), Edit, Remove, Redraw (a new border), Compare (what its neighbours show) and Unread
-// (verdicts that were lost). The service's own faults are no events, because they are often learnt of late. Each call is
-// given them as Excuses, and a caller that learns of an earlier one folds again from a stored Server.
+// (verdicts that were lost). The service's outages are no events, because they are often learnt of late. Each call is
+// given them, and a caller that learns of an earlier one folds again from a stored Server.
 //
 // All times are the ledger's steady time, in milliseconds. Nothing here knows of dates.
 //
 // # Parts
 //
 // A Server is a few small machines, each with its own invariants: Pace (is it silent?), Confirmation, Proofs, Trips (is
-// it slow?) and Score (is its data slow?). Standing reads them in one fixed order.
+// it slow?) and Score (is its data slow?). They give two answers. What was measured (measured.go) is signed in statements, and
+// follows from verdicts and terms alone. Standing (standing.go) adds suspicion and allows for outages, and is only for alerts.
 //
 // # Invariants
 //
@@ -21,12 +22,12 @@
 //   - Only a CONFIRMED under the terms in force makes a server confirmed, and no event prolongs that.
 //   - Only the server's own later checks end evidence against it. No edit, removal, silence or outage does.
 //   - No event brings back a proof that has lapsed.
-//   - No time or slot that is excused counts against a server.
+//   - No outage raises an alert, and none changes what was measured.
 //   - Its size is bounded, however many events it has had.
 //
 // # Storing and dealing
 //
-// A Server is stored without its Terms, so it names no server: as a binary record, and before cluster version 2 as JSON. All
+// A Server is stored without its Terms, so it names no server: as a binary record, which was JSON before cluster version 2. All
 // events of one name go to one Server, which reads no other. A fleet can therefore be split into parts that are stored and folded
 // apart. Only Compare looks across servers, and its results reach each as an event.
 package state
@@ -49,6 +50,8 @@ type Terms struct {
 	IntervalMs    int64
 	// The interval was last shortened at ShortenedMs, from as much as OldIntervalMs.
 	ShortenedMs, OldIntervalMs int64
+	// EditedMs is when it was last edited in any way.
+	EditedMs int64
 	// Unpolled says that its agent is told not to ask between checks whether the interval has changed.
 	Unpolled bool
 }
@@ -75,6 +78,8 @@ type Server struct {
 	// Terms and Border are not stored. Whoever loads a Server sets the one, and calls Redraw with the other.
 	Terms  Terms  `json:"-"`
 	Border Border `json:"-"`
+	// Rejudge is not stored either. Whoever wants a Standing, or gives it a CONFIRMED, sets it if HasRejectionToJudge.
+	Rejudge Rejudge `json:"-"`
 	// AtMs is the time that it has reached. It stands still from RemovedMs, if that is set, until the name returns.
 	AtMs      int64 `json:"at_ms"`
 	RemovedMs int64 `json:"removed_ms,omitzero"`
@@ -88,6 +93,9 @@ type Server struct {
 	Last       LastCheck  `json:"last,omitzero"`
 	Site       Site       `json:"site,omitzero"`
 	Neighbours Neighbours `json:"neighbours,omitzero"`
+
+	// LastClean is set while Confirmation is of a slot that was not clean. It is the last one that was, and may hold for no time.
+	LastClean *Confirmation `json:"last_clean,omitzero"`
 }
 
 // LastCheck is what its latest verdicts showed, and the next will replace.
@@ -139,11 +147,10 @@ func (s *Server) Copy() *Server { return new(*s) }
 // Accused reports whether anything is held against it but silence.
 func (s *Server) Accused() bool {
 	slow := s.Trips.Doubted > 0 && suspicion(s.Trips.Recent[0], s.usual()) != ""
-	return slow || len(s.Proofs)+s.Last.NoData+s.Trips.Unanchored+s.Score.Points+len(s.Score.Former) > 0
+	return slow || len(s.Proofs)+s.Last.NoData+s.Trips.Unanchored+s.Score.Points > 0
 }
 
-// Unread says that its verdicts up to some time may have been removed before they could be taken. That is no silence, and no
-// slot is missed in it.
+// Unread says that its verdicts up to some time may have been removed before they could be taken. That raises no alert.
 func (s *Server) Unread(untilMs int64) {
 	s.Pace.HeardMs = max(s.Pace.HeardMs, untilMs)
 	s.Pace.Fresh = false

@@ -12,7 +12,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/agent"
-	"regioncheck/internal/worker/watch/excuse"
 )
 
 const minuteMs = 60_000
@@ -22,24 +21,24 @@ var (
 	pueblo = api.Point{Lat: 38.25, Lon: -104.61}
 )
 
-// script plays events to a server, with no excuses.
+// script plays events to a server, with no outages.
 type script struct{ *Server }
 
 func newScript() script { return script{New(denver, 1e12)} }
 
-func (s script) wait(ms int64) { s.Pass(s.AtMs+ms, &Excuses{}, func(Stretch) {}) }
+func (s script) wait(ms int64) { s.Pass(s.AtMs+ms, func(Stretch) {}) }
 
 func (s script) check(outcome api.Outcome, found Findings) {
-	s.Take(&Verdict{Outcome: outcome, Asked: Asked{Enrolment: s.Terms.Enrolment, Region: s.Terms.Region}, Findings: found}, &Excuses{})
+	s.Take(&Verdict{Outcome: outcome, Asked: Asked{Enrolment: s.Terms.Enrolment, Region: s.Terms.Region, Border: s.Border.Hash}, Findings: found}, &Outages{})
 }
 
 func (s script) setInterval(ms int64) {
 	next := s.Terms
 	next.IntervalMs = ms
-	s.Edit(next, &Excuses{}, &Excuses{})
+	s.Edit(next, &Outages{}, &Outages{})
 }
 
-func (s script) standing() Standing { return s.Standing(s.AtMs, &Excuses{}) }
+func (s script) standing() Standing { return s.Standing(s.AtMs, &Outages{}) }
 
 // trip has a reading at the nearest verifier, and a sound one at a verifier 150 km away.
 func (s script) trip(anchorExcessKm int, lone bool) Findings {
@@ -85,8 +84,10 @@ func TestOnlyAConfirmationEndsOutside(t *testing.T) {
 			terms := s.Terms
 			terms.Region = region
 			terms.Enrolment += "+"
-			s.Edit(terms, &Excuses{}, &Excuses{})
+			s.Edit(terms, &Outages{}, &Outages{})
+			s.Redraw(Border{Hash: Hash{region[0]}})
 		}
+		promise(denver.Region)
 		s.check(api.Rejected, Findings{})
 		promise(region)
 		for range 10 * ProofLasts {
@@ -94,7 +95,6 @@ func TestOnlyAConfirmationEndsOutside(t *testing.T) {
 			s.check(api.Inconclusive, Findings{})
 		}
 		promise(denver.Region)
-		s.Redraw(s.Border)
 		require.Equal(t, api.StateOutside, s.standing().State, region)
 		s.check(api.Confirmed, Findings{})
 		require.Equal(t, Standing{State: api.StateConfirmed}, s.standing())
@@ -130,10 +130,12 @@ func TestAServerWithNoAgentStaysSilentThroughAnOutage(t *testing.T) {
 	terms := denver
 	terms.Key = ""
 	s := New(terms, 1e12)
-	outage := excuse.Excuse{Kind: excuse.Down, FromMs: s.AtMs + 1000, ToMs: s.AtMs + 10*minuteMs}
-	x := NewExcuser(excuse.Record{All: []excuse.Excuse{outage}}).For(terms.Region, "")
+	outage := Outage{FromMs: s.AtMs + 1000, ToMs: s.AtMs + 10*minuteMs}
+	x := NewOutageIndex(OutageRecord{All: []Outage{outage}}).For(terms.Region, "")
 	var seen []Standing
-	s.Pass(s.AtMs+20*minuteMs, x, func(each Stretch) { seen = append(seen, each.Standing) })
+	for ms := range int64(20 * 60) {
+		seen = append(seen, s.Standing(s.AtMs+1000*ms, x))
+	}
 	assert.Equal(t, []Standing{{api.StateSilent, api.CauseNew}, {api.StateSilent, api.CauseNoKey}}, slices.Compact(seen))
 }
 
@@ -171,7 +173,7 @@ func TestChangingTheIntervalToAndFroHidesNoStoppedAgent(t *testing.T) {
 }
 
 // stir applies one event, which depends only on the seed and the server's time and terms.
-func stir(s *Server, x *Excuses, seed uint64) {
+func stir(s *Server, x *Outages, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	next := s.Terms
 	switch n := rng.IntN(12); {
@@ -204,12 +206,12 @@ func stir(s *Server, x *Excuses, seed uint64) {
 func TestTheInvariantsHoldWhateverHappens(t *testing.T) {
 	for seed := range uint64(40) {
 		rng := rand.New(rand.NewPCG(seed, 1))
-		var record excuse.Record
+		var record OutageRecord
 		for fromMs := int64(1e12); len(record.All) < 100; fromMs += rng.Int64N(10 * minuteMs) {
-			record.All = append(record.All, excuse.Excuse{Kind: excuse.Kind(rng.IntN(3)), FromMs: fromMs, ToMs: fromMs + rng.Int64N(3*minuteMs)})
+			record.All = append(record.All, Outage{FromMs: fromMs, ToMs: fromMs + rng.Int64N(3*minuteMs)})
 		}
-		x := NewExcuser(record).For(denver.Region, "")
-		s := New(denver, 1e12)
+		x := NewOutageIndex(record).For(denver.Region, "")
+		s, unexcused := New(denver, 1e12), New(denver, 1e12)
 		for range 300 {
 			stored, err := json.Marshal(s)
 			require.NoError(t, err)
@@ -225,14 +227,17 @@ func TestTheInvariantsHoldWhateverHappens(t *testing.T) {
 			stir(loaded, x, event)
 
 			atOnce, inSteps := map[Standing]int64{}, map[Standing]int64{}
-			s.Pass(toMs, x, func(each Stretch) { atOnce[each.Standing] += each.ToMs - each.FromMs })
+			s.Pass(toMs, func(each Stretch) { atOnce[each.Standing] += each.ToMs - each.FromMs })
 			for loaded.AtMs < toMs {
-				loaded.Pass(min(toMs, loaded.AtMs+1+rng.Int64N(9000)), x, func(each Stretch) {
+				loaded.Pass(min(toMs, loaded.AtMs+1+rng.Int64N(9000)), func(each Stretch) {
 					inSteps[each.Standing] += each.ToMs - each.FromMs
-					require.Equal(t, each.Standing, loaded.Standing(each.FromMs+1, x))
 				})
 			}
 			require.Equal(t, atOnce, inSteps)
+			stir(unexcused, &Outages{}, event)
+			withoutOutages := map[Standing]int64{}
+			unexcused.Pass(toMs, func(each Stretch) { withoutOutages[each.Standing] += each.ToMs - each.FromMs })
+			require.Equal(t, atOnce, withoutOutages, "no outage changes what was measured")
 			require.Equal(t, s, loaded, "what is stored is all that counts")
 		}
 	}
@@ -244,7 +249,7 @@ func TestChecksThatEditsOvertakeAreNoSilenceButHideNothing(t *testing.T) {
 		api.CauseNeverChecked: func(s script, _ byte) {
 			next := s.Terms
 			next.Enrolment += "+"
-			s.Edit(next, &Excuses{}, &Excuses{})
+			s.Edit(next, &Outages{}, &Outages{})
 		},
 	} {
 		for _, excessKm := range []int{0, 900} {
@@ -255,7 +260,7 @@ func TestChecksThatEditsOvertakeAreNoSilenceButHideNothing(t *testing.T) {
 				asked := Asked{Enrolment: s.Terms.Enrolment, Border: s.Border.Hash}
 				edit(s, i)
 				slow := Reading{AtMs: s.AtMs, ExcessKm: excessKm}
-				s.Take(&Verdict{Outcome: api.Confirmed, Asked: asked, Findings: Findings{Best: slow, Anchor: slow}}, &Excuses{})
+				s.Take(&Verdict{Outcome: api.Confirmed, Asked: asked, Findings: Findings{Best: slow, Anchor: slow}}, &Outages{})
 			}
 			if want == api.CauseTooFar && excessKm == 0 {
 				assert.Equal(t, api.CauseNew, s.standing().Cause)
@@ -280,20 +285,27 @@ func TestAServerIsNotFlaggedBecauseItsOnlyAnchorIsDown(t *testing.T) {
 	}
 }
 
-func TestARejectionUnderABorderThatWasPutRightLapsesUntilThatReturns(t *testing.T) {
-	s, wrong, right := newScript(), Border{Hash: Hash{1}}, Border{Hash: Hash{2}}
-	check := func(outcome api.Outcome) {
-		s.Take(&Verdict{Outcome: outcome, Asked: Asked{Enrolment: s.Terms.Enrolment, Border: s.Border.Hash}}, &Excuses{})
+func TestOutsideFollowsFromTheRejectionsAndTheBorderInForce(t *testing.T) {
+	const wrong, right, alsoWrong, forThePurpose = 1, 2, 3, 4
+	s, readable := newScript(), true
+	outsideUnder := func(border byte) bool {
+		s.Redraw(Border{Hash: Hash{border}})
+		s.Rejudge = func(p Proof) (outside, known bool) { return p.Border == Hash{wrong} && border == alsoWrong, readable }
+		return s.standing().State == api.StateOutside
 	}
-	s.Redraw(wrong)
-	check(api.Rejected)
-	s.Redraw(right)
-	for range ProofLasts + 1 {
-		require.Equal(t, api.StateOutside, s.standing().State)
+	check := func(border byte, outcome api.Outcome) {
+		outsideUnder(border)
 		s.wait(minuteMs)
-		check(api.Inconclusive)
+		s.check(outcome, Findings{})
 	}
-	require.False(t, s.standing().Flagged())
-	s.Redraw(wrong)
-	require.Equal(t, api.StateOutside, s.standing().State)
+	check(wrong, api.Rejected)
+	assert.Equal(t, []bool{true, false, true}, []bool{outsideUnder(wrong), outsideUnder(right), outsideUnder(alsoWrong)})
+	readable = false
+	assert.True(t, outsideUnder(right), "a verdict that is gone leaves the flag standing")
+	readable = true
+	check(forThePurpose, api.Rejected)
+	check(right, api.Confirmed)
+	assert.Equal(t, []bool{true, false, true}, []bool{outsideUnder(wrong), outsideUnder(right), outsideUnder(alsoWrong)})
+	check(alsoWrong, api.Confirmed)
+	assert.False(t, outsideUnder(wrong))
 }

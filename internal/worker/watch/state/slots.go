@@ -26,11 +26,15 @@ func (t Slots) At(ms int64) (slot int64) { return (ms - t.OffsetMs) / t.LengthMs
 // Start returns a slot's first millisecond.
 func (t Slots) Start(slot int64) (ms int64) { return t.OffsetMs + slot*t.LengthMs }
 
+// Begun counts the slots that begin from one time until just before another.
+func (t Slots) Begun(fromMs, toMs int64) int { return int(max(0, t.At(toMs-1)-t.At(fromMs-1))) }
+
 func (t *Terms) interval() time.Duration { return time.Duration(t.IntervalMs) * time.Millisecond }
 
-func (t *Terms) slots() Slots { return SlotsOf(t.Enrolment, t.interval()) }
+// Slots matter only for a server with data.
+func (t *Terms) Slots() Slots { return SlotsOf(t.Enrolment, t.interval()) }
 
 // sameSlots reports whether an edit leaves a server's slots as they were. next is nil for a removal.
 func sameSlots(old, next *Terms) bool {
-	return next != nil && next.Enrolment == old.Enrolment && next.slots() == old.slots()
+	return next != nil && next.Enrolment == old.Enrolment && next.Slots() == old.Slots()
 }

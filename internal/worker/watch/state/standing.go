@@ -33,51 +33,16 @@ func (s Standing) Proven() bool {
 	return s.State == api.StateOutside || s.Cause == api.CauseNotAtSite || s.Cause == api.CauseTwoPlaces
 }
 
-// A Stretch is a time with one Standing.
-type Stretch struct {
-	Standing
-	FromMs, ToMs int64
-}
-
-// Pass moves the server on to a time, if that is later. Each millisecond counts as the server stood at its end.
-// With no count, nothing is counted.
-func (s *Server) Pass(toMs int64, x *Excuses, count func(Stretch)) {
-	if count == nil {
-		s.Wait(toMs)
-	}
-	for s.AtMs < toMs {
-		endMs := min(toMs, s.lastAsIs(s.AtMs+1, x))
-		count(Stretch{s.standingAt(endMs, endMs, x), s.AtMs, endMs})
-		s.AtMs = endMs
-	}
-}
-
-// lastAsIs returns a time up to which, with no event, the server stands as it does at fromMs.
-func (s *Server) lastAsIs(fromMs int64, x *Excuses) int64 {
-	lastMs := x.down.nextEdge(fromMs)
-	for _, endMs := range [...]int64{
-		s.Confirmation.AtMs + s.Confirmation.ForMs,
-		x.down.after(s.Confirmation.AtMs, s.Confirmation.ForMs),
-		s.Pace.silentAfterMs(nil),
-		s.Pace.silentAfterMs(x.unserved),
-	} {
-		if endMs >= fromMs {
-			lastMs = min(lastMs, endMs)
-		}
-	}
-	return lastMs
-}
-
 // Standing is how the server stands at a time, if no event comes before that. It raises no flag for time in which an
 // outage may yet turn out to have begun.
-func (s *Server) Standing(nowMs int64, x *Excuses) Standing {
+func (s *Server) Standing(nowMs int64, x *Outages) Standing {
 	return s.standingAt(nowMs, min(nowMs, cmp.Or(x.knownMs, nowMs)), x)
 }
 
 // standingAt applies the first rule that fits. Proofs come before all else, so that a host cannot hide one behind a lesser flag.
-func (s *Server) standingAt(nowMs, knownMs int64, x *Excuses) Standing {
+func (s *Server) standingAt(nowMs, knownMs int64, x *Outages) Standing {
 	switch {
-	case s.Proofs.has(Outside):
+	case s.outside():
 		return Standing{State: api.StateOutside}
 	case s.Proofs.has(Elsewhere):
 		return Standing{api.StateUnconfirmed, api.CauseNotAtSite}
@@ -102,9 +67,9 @@ func (s *Server) standingAt(nowMs, knownMs int64, x *Excuses) Standing {
 }
 
 // byChecks counts whatever raises or clears a flag in time in which the service is known to have worked.
-func (s *Server) byChecks(nowMs, knownMs int64, x *Excuses) Standing {
+func (s *Server) byChecks(nowMs, knownMs int64, x *Outages) Standing {
 	switch {
-	case s.Pace.silent(knownMs, x.unserved):
+	case s.Pace.silent(knownMs, x.down):
 		return Standing{api.StateSilent, s.whySilent()}
 	case s.Score.Flagged && s.scored():
 		return Standing{api.StateUnconfirmed, api.CauseSlowAnswers}

@@ -19,14 +19,9 @@ type Verdict struct {
 	Findings
 	// Slot is set if its challenge was a slot's.
 	Slot *Answers
-	// Discs are those of a REJECTED, if they may be stored.
-	Discs []api.Circle
-	// Rejects reports whether discs get a REJECTED under its border. It is needed only if the server's proofs are RejudgedUnder that.
-	Rejects func(discs []api.Circle) bool
+	// Sharper is an earlier rejection that also holds under a REJECTED's border, and places the server more exactly.
+	Sharper *Proof
 }
-
-// leavesOutside reports whether an earlier rejection also holds under the verdict's border.
-func (v *Verdict) leavesOutside(p *Proof) bool { return v.Rejects != nil && v.Rejects(p.Discs) }
 
 // Asked are the terms of a verdict's challenge.
 type Asked struct {
@@ -57,11 +52,11 @@ type Findings struct {
 	NoData, Spoiled bool
 }
 
-// Counts are what an event adds to a server's account.
+// Counts are what a verdict adds to a server's account.
 type Counts struct {
 	// Check says that a verdict was under the terms in force, and no follow-up.
 	Check bool
-	Slots SlotCounts
+	Slot  *AnsweredSlot
 }
 
 // InForce reports whether a verdict was asked under the terms that the server has now.
@@ -74,9 +69,9 @@ func (s *Server) enrolledAs(asked *Asked) bool {
 }
 
 // Take takes in the name's next verdict. It speaks for the server only if its terms are in force, but against it under any.
-func (s *Server) Take(v *Verdict, x *Excuses) (counts Counts) {
+func (s *Server) Take(v *Verdict, x *Outages) (counts Counts) {
 	if !s.InForce(&v.Asked) {
-		counts.Slots = s.hearLate(v, x)
+		s.hearLate(v, x)
 		s.takeLate(v)
 		return counts
 	}
@@ -88,14 +83,15 @@ func (s *Server) Take(v *Verdict, x *Excuses) (counts Counts) {
 	case v.VerifiersDown: // It shows only that the agent is running.
 		s.Last.Spoiled = true
 	default:
-		s.ageProofs(v, x.down)
+		s.ageProofs(x.down)
 		s.takeEvidence(v)
 		s.takeCheck(v, x)
 	}
 	s.Pace.hear(&s.Terms, s.AtMs)
-	counts = Counts{Check: true, Slots: s.scoreSlot(v, x)}
+	counts = Counts{Check: true, Slot: s.answeredSlot(v)}
+	s.scoreSlot(v, x)
 	if v.Outcome == api.Confirmed {
-		s.confirm(v)
+		s.confirm(v, v.Slot == nil || counts.Slot != nil && counts.Slot.Clean)
 	}
 	return counts
 }
@@ -109,13 +105,13 @@ func (s *Server) takeEvidence(v *Verdict) {
 		s.prove(TwoPlaces)
 	}
 	if v.Outcome == api.Rejected {
-		s.reject(Outside, v, v.Cited)
+		s.reject(Outside, v)
 	} else if v.Elsewhere {
 		s.prove(Elsewhere)
 	}
 }
 
-func (s *Server) takeCheck(v *Verdict, x *Excuses) {
+func (s *Server) takeCheck(v *Verdict, x *Outages) {
 	confirmed := v.Outcome == api.Confirmed
 	s.Last.Spoiled = v.Spoiled
 	s.Last.Disputed = v.Disputed
@@ -143,12 +139,16 @@ func (s *Server) takeCheck(v *Verdict, x *Excuses) {
 	}
 }
 
-func (s *Server) confirm(v *Verdict) {
+// confirm takes in a CONFIRMED. A statement gives credit for it only if it is clean.
+func (s *Server) confirm(v *Verdict, clean bool) {
+	s.LastClean = new(s.cleanConfirmation())
+	if clean {
+		s.LastClean = nil
+	}
 	s.Confirmation = Confirmation{AtMs: s.AtMs, ForMs: Patience * s.Terms.IntervalMs, Border: v.Asked.Border}
-	// Releases before 0.5.0 did not keep a rejection's border.
-	s.Proofs = s.Proofs.withoutRejection(v.Asked.Border).withoutRejection(Hash{}).overruled().without(Elsewhere, ConfirmedAway, Mismatch, BeforeEdit)
+	s.endRejections()
+	s.Proofs = s.Proofs.without(Elsewhere, ConfirmedAway, Mismatch, BeforeEdit)
 	s.Site.Refuted = false
-	s.Proofs = s.Proofs.each(s.Stands)
 	if v.Elsewhere {
 		s.prove(ConfirmedAway)
 	}
@@ -164,7 +164,7 @@ func (s *Server) confirm(v *Verdict) {
 
 // hearLate takes in that the agent has had a check whose terms ended meanwhile, and now sleeps. If only the border has
 // changed, all that it shows of the server counts, but for a confirmation. Other terms could be changed to hide that.
-func (s *Server) hearLate(v *Verdict, x *Excuses) SlotCounts {
+func (s *Server) hearLate(v *Verdict, x *Outages) {
 	switch {
 	case v.FollowUp:
 	case s.enrolledAs(&v.Asked):
@@ -172,13 +172,11 @@ func (s *Server) hearLate(v *Verdict, x *Excuses) SlotCounts {
 			s.takeCheck(&Verdict{Findings: v.Findings}, x)
 		}
 		s.Pace.overhear(&s.Terms, s.AtMs)
-		return s.scoreSlot(v, x)
+		s.scoreSlot(v, x)
 	case s.Pace.Late < mostLate:
 		s.Pace.Late++
 		s.Pace.overhear(&s.Terms, cmp.Or(s.RemovedMs, s.AtMs))
-		return s.waiveRenewed(v, x)
 	}
-	return SlotCounts{}
 }
 
 // takeLate takes in what a verdict proves against a server whose terms have ended.
@@ -186,15 +184,11 @@ func (s *Server) takeLate(v *Verdict) {
 	switch rejected := v.Outcome == api.Rejected; {
 	case v.VerifiersDown:
 		return
-	case rejected && v.Asked.Enrolment == s.Terms.Enrolment:
-		s.reject(Outside, v, v.Cited)
-	case rejected && v.Asked.Region == s.Terms.Region: // A statement can cite it only for the enrolment that it was made under.
-		s.reject(Outside, v, Citation{})
+	case rejected && v.Asked.Region == s.Terms.Region:
+		s.reject(Outside, v)
 	case rejected:
 		s.prove(BeforeEdit)
-		if !s.Proofs.has(Outside) { // Otherwise it is outside the region that it has now.
-			s.reject(Overruled, v, Citation{})
-		}
+		s.reject(Overruled, v)
 	case v.Elsewhere && v.Asked.Position != s.Terms.Position:
 		s.prove(BeforeEdit)
 	case v.Elsewhere:

@@ -16,13 +16,14 @@ import (
 )
 
 var meanings = map[api.ServerState]string{
-	api.StateConfirmed:   "Proven inside the promised region, by a check at most two intervals earlier, as the interval then was.",
-	api.StateOutside:     "Proven outside it.",
-	api.StateUnconfirmed: "Flagged for a sign that it, or some of its data, is not at the stated site. Its checks may have passed.",
-	api.StateUnprovable:  "No current proof, and no such sign: a slow link, a near border, or the service's outage.",
-	api.StateSilent:      "Not checked: since it was enrolled or edited, or for two intervals in which the service worked.",
+	api.StateConfirmed:   "Proven inside the promised region by a check at most two intervals earlier. With data, by a clean slot.",
+	api.StateOutside:     "Proven outside it by a check at most two intervals earlier.",
+	api.StateUnconfirmed: "Flagged, under earlier rules, for a sign that it or some of its data was not at the stated site.",
+	api.StateUnprovable:  "Measured without proof: a check at most two intervals earlier proved neither.",
+	api.StateSilent:      "No verdict under its terms in two intervals. The server, the network or the service may be the cause.",
 }
 
+// incidents after the first three are only in days that were counted earlier.
 var incidents = map[api.Cause]string{
 	"":                         "proven outside its region",
 	api.CauseNotAtSite:         "proven away from its stated site",
@@ -40,16 +41,19 @@ var incidents = map[api.Cause]string{
 	api.CauseNoKey:             "had no key to be checked by",
 }
 
+var editWords = strings.NewReplacer(api.EditReturn, "put it back after a gap", api.EditJoin, "it joined, having had no key")
+
 const unknown = "not recorded"
 
 const limits = `Only time in the state confirmed is assurance, and nothing is known of the moments between checks.
+Nothing here says whose fault it was that a check was missing or slow. The service cannot tell.
 A proof of a key shows where a holder of the server's key was, and nothing about any data.
 A proof of data also shows that enough samples of the committed data were read inside the region.
 Not every sample need be: DATA, below, says what share each host could have moved unnoticed.
 It covers only the commitments listed below, and nothing written after one was made.
 Neither proof shows that there is no other copy, or that the copy inside is the one in use.
 One machine can hold the keys of several servers, and one copy of the data can answer for several.
-The tenant chose the servers, their labels, intervals and commitments, and the regions' borders.
+The tenant chose the servers, their labels, intervals and commitments. BORDERS USED says who drew each border.
 
 To check this file, with the audit key from the service's operator and no access to the service:
 
@@ -77,6 +81,11 @@ func Text(s *api.Statement) string {
 		fmt.Fprintf(w, "Covered\tonly from %s, when the record of these servers begins. Nothing is said of the %s before.\n",
 			moment(s.WatchedFrom), length("", s.WatchedFrom.Sub(s.From).Milliseconds()))
 	}
+	for _, b := range s.Borders {
+		if b.Owner == api.TenantsBorder {
+			fmt.Fprintf(w, "Border\t%s\n", b.Describe())
+		}
+	}
 	fmt.Fprintf(w, "Verdicts\tthose after number %d, up to %d\nCheckpoint\t%d verdicts, with the root %s\n", s.After, s.Last, s.Checkpoint.Size, s.Checkpoint.Root)
 	for _, part := range []struct {
 		title string
@@ -85,6 +94,7 @@ func Text(s *api.Statement) string {
 		{"SUMMARY", summary},
 		{"WHAT THIS DOES AND DOES NOT SHOW", func(w io.Writer, _ *api.Statement) { fmt.Fprint(w, limits) }},
 		{"INCIDENTS", listIncidents},
+		{"TIME COVERED", listCoverage},
 		{"GAPS", listGaps},
 		{"EDITS", listEdits},
 		{"THE SERVICE'S OWN OUTAGES", listOutages},
@@ -101,7 +111,7 @@ func Text(s *api.Statement) string {
 }
 
 // whole is what all of one server's rows show.
-type whole struct{ data, confirmedByKey, confirmed, outside, flagged, gap bool }
+type whole struct{ data, confirmedByKey, confirmed, outside, flagged, unclean, gap bool }
 
 func summary(w io.Writer, s *api.Statement) {
 	// An incident can have lasted no time.
@@ -109,13 +119,14 @@ func summary(w io.Writer, s *api.Statement) {
 	for _, i := range s.Incidents {
 		flagged[i.Enrolment], outside[i.Enrolment] = true, outside[i.Enrolment] || i.State == api.StateOutside
 	}
-	servers, totalMs := map[int]whole{}, s.GapMs
+	servers, totalMs := map[int]whole{}, sumOf(s.Times)
 	for _, r := range s.Servers {
 		was, data, confirmed := servers[r.Number], r.Proof == api.ProofData, r.StateMs[api.StateConfirmed] > 0 || r.Confirmed > 0
 		servers[r.Number] = whole{
 			data: was.data || data, confirmedByKey: was.confirmedByKey || confirmed && !data, confirmed: was.confirmed || confirmed,
 			outside: was.outside || r.StateMs[api.StateOutside] > 0 || outside[r.Enrolment],
 			flagged: was.flagged || r.FlaggedMs > 0 || flagged[r.Enrolment],
+			unclean: was.unclean || data && r.Sampling.UncleanRuns > 0,
 		}
 	}
 	for _, gap := range s.Gaps {
@@ -130,6 +141,7 @@ func summary(w io.Writer, s *api.Statement) {
 		{"Servers", func(whole) bool { return true }},
 		{"Checked for their data and their key", func(s whole) bool { return s.data }},
 		{"  of which at times confirmed by their key alone", func(s whole) bool { return s.data && s.confirmedByKey }},
+		{fmt.Sprintf("  of which with %d slots in a row that were not clean", api.UncleanRun), func(s whole) bool { return s.unclean }},
 		{"Checked for their key only", func(s whole) bool { return !s.data }},
 		{"Proven outside at some time", func(s whole) bool { return s.outside }},
 		{"With an incident of any kind", func(s whole) bool { return s.flagged }},
@@ -144,22 +156,23 @@ func summary(w io.Writer, s *api.Statement) {
 		}
 		fmt.Fprintf(w, "%s\t%d\n", line.what, count)
 	}
-	for _, ms := range s.StateMs {
-		totalMs += ms
-	}
 	fmt.Fprintln(w, "\nSTATE\tSHARE\tTIME, ALL SERVERS\tMEANING")
-	for _, state := range api.ServerStates {
+	for _, state := range statesIn(s) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", state, share(state, s.StateMs[state], totalMs), length(state, s.StateMs[state]), meanings[state])
 	}
-	fmt.Fprintf(w, "gap\t%s\t%s\t%s. Nothing is said of it.\n", share("", s.GapMs, totalMs), length("", s.GapMs), gapMeaning(s))
-	fmt.Fprintf(w, "\nShares are of all these servers' time from %s to the end of the period.\n", moment(s.WatchedFrom))
+	fmt.Fprintf(w, "gap\t-\t%s\t%s. Nothing is said of it.\n", length("", s.GapMs), gapMeaning(s))
+	fmt.Fprintf(w, "\nShares are of the time in which each server %s, which is %s of their time from %s to the end of the period.\n",
+		covered(s), share(api.StateConfirmed, totalMs, totalMs+s.GapMs), moment(s.WatchedFrom))
 	for _, gap := range s.Unrecorded {
 		if gap.To.After(s.WatchedFrom) {
 			fmt.Fprintf(w, "The service has no account of any of the tenant's servers from %s to %s.\n", moment(gap.From), moment(gap.To))
 		}
 	}
 	for _, part := range s.CountedEarlier {
-		fmt.Fprintf(w, "An earlier release counted the time from %s to %s. Its bugs may have made those figures wrong.\n", moment(part.From), moment(part.To))
+		fmt.Fprintf(w, "An earlier release's rules counted the time from %s to %s.\n", moment(part.From), moment(part.To))
+	}
+	if len(s.CountedEarlier) > 0 {
+		fmt.Fprintln(w, "Its states and incidents include alerts, which may outlast a proof or blame a server for a fault of the service.")
 	}
 	for _, step := range s.ClockSteps {
 		fmt.Fprintf(w, "The service's clocks were set from %s to %s. Dates are as they showed, and lengths are true.\n", moment(step.From), moment(step.To))
@@ -167,6 +180,20 @@ func summary(w io.Writer, s *api.Statement) {
 	if s.Erased > 0 {
 		fmt.Fprintf(w, "\nVerdicts that were erased before they could be counted: %d.\n", s.Erased)
 	}
+}
+
+func sumOf(times api.Times) (totalMs int64) {
+	for _, ms := range times.StateMs {
+		totalMs += ms
+	}
+	return totalMs
+}
+
+// statesIn leaves out the state that only earlier rules have, unless they counted some days.
+func statesIn(s *api.Statement) []api.ServerState {
+	return slices.DeleteFunc(slices.Clone(api.ServerStates), func(state api.ServerState) bool {
+		return state == api.StateUnconfirmed && len(s.CountedEarlier) == 0
+	})
 }
 
 func listIncidents(w io.Writer, s *api.Statement) {
@@ -201,7 +228,7 @@ func listGaps(w io.Writer, s *api.Statement) {
 func listEdits(w io.Writer, s *api.Statement) {
 	header(w, len(s.Edits), "SERVER\tAT\tWHAT THE TENANT CHANGED")
 	for _, e := range s.Edits {
-		what := strings.Replace(strings.Join(e.Changed, ", "), api.EditReturn, "put it back after a gap", 1)
+		what := editWords.Replace(strings.Join(e.Changed, ", "))
 		fmt.Fprintf(w, "%s\t%s\t%s\n", e.Server, moment(e.At), cmp.Or(what, unknown))
 	}
 	if s.MoreEdits > 0 {
@@ -211,14 +238,23 @@ func listEdits(w io.Writer, s *api.Statement) {
 
 func listSampling(w io.Writer, s *api.Statement) {
 	rows := slices.DeleteFunc(slices.Clone(s.Servers), func(r api.ServerStatement) bool { return r.Sampling == nil })
-	header(w, len(rows), "SERVER\tFROM\tTO\tSLOTS\tSLOW\tMISSED\tCOULD HAVE BEEN MOVED UNNOTICED")
+	header(w, len(rows), "SERVER\tFROM\tTO\tSLOTS\tCLEAN\tSLOW\tMISSED\tCOULD HAVE BEEN MOVED UNNOTICED\tLONG RUNS WITH NONE CLEAN")
 	for _, r := range rows {
 		c := r.Sampling
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\tup to %d%%\n", r.Name, moment(r.From), moment(r.To), c.Slots, c.Slow, c.Missed, c.UnnoticedPercent)
+		clean, unnoticed, runs := unknown, strconv.Itoa(c.UnnoticedPercent), "-"
+		if c.UnnoticedPerMille > 0 {
+			clean, unnoticed = strconv.Itoa(c.Clean), fmt.Sprint(float64(c.UnnoticedPerMille)/10)
+		}
+		if c.UncleanRuns > 0 {
+			runs = fmt.Sprintf("%d, the longest %s from %s", c.UncleanRuns, length("", c.LongestUncleanMs), moment(c.LongestUncleanFrom))
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%d\t%d\tup to %s%%\t%s\n", r.Name, moment(r.From), moment(r.To), c.Slots, clean, c.Slow, c.Missed, unnoticed, runs)
 	}
 	if len(rows) > 0 {
-		fmt.Fprintf(w, "\nA host that kept more than that over %d km outside the region, for all of that time, would have been flagged\n", dataproof.MarginKm)
-		fmt.Fprintln(w, "or not confirmed, 99 times in 100. Nearer to the border, or for a part of the time, more could go unnoticed.")
+		fmt.Fprintln(w, "\nA slot is clean if a verifier that was fixed beforehand signed that it got no slow answer. A missed one had no verdict,")
+		fmt.Fprintf(w, "or was cut short by an edit or the period's end. A long run has %d slots or more. A bad route or an outage makes one too.\n", api.UncleanRun)
+		fmt.Fprintf(w, "A host that kept more than that share over %d km outside the region, for all of that time, would have had a worse row,\n", dataproof.MarginKm)
+		fmt.Fprintln(w, "99 times in 100. Nearer to the border, or for a part of the time, more could go unnoticed.")
 		fmt.Fprintf(w, "So could data that it can guess, or bring back within the %.0f s that it has to answer a challenge.\n", api.ChallengeLife.Seconds())
 		fmt.Fprintln(w, "If one of the two verifiers that count its slow answers lied for it, up to 50% could.")
 	}
@@ -247,21 +283,22 @@ func listOutages(w io.Writer, s *api.Statement) {
 	for _, o := range s.Outages {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", cmp.Or(o.Region, "all"), moment(o.From), moment(o.To), length("", o.To.Sub(o.From).Milliseconds()))
 	}
+	fmt.Fprintln(w, "\nThese are only the ones that the service noticed. A server gets no credit for them.")
 }
 
 func listBorders(w io.Writer, s *api.Statement) {
-	header(w, len(s.Borders), "REGION\tFIRST USED\tLAST USED\tVERSION'S HASH")
+	header(w, len(s.Borders), "REGION\tFIRST USED\tLAST USED\tVERSION'S HASH\tWHOSE, AND WHERE")
 	for _, b := range s.Borders {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", b.Region, moment(b.From), moment(b.To), b.Hash)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", b.Region, moment(b.From), moment(b.To), b.Hash, b.Describe())
 	}
 }
 
 func listServers(w io.Writer, s *api.Statement) {
 	fmt.Fprint(w, "SERVER\tREGION\tSITE\tFROM\tTO\tINTERVAL\tPROOF OF")
-	for _, state := range api.ServerStates {
+	for _, state := range statesIn(s) {
 		fmt.Fprint(w, "\t", strings.ToUpper(string(state)))
 	}
-	fmt.Fprintln(w, "\tFLAGGED\tCHECKS CONFIRMED\tCITED VERDICT")
+	fmt.Fprintln(w, "\tFLAGGED\tCHECKS CONFIRMED\tKM OUTSIDE\tCITED VERDICT")
 	for _, r := range s.Servers {
 		// The site is the tenant's text, which must not reorder or hide what stands beside it.
 		site := r.Site
@@ -273,11 +310,16 @@ func listServers(w io.Writer, s *api.Statement) {
 			interval = length("", 1000*int64(r.IntervalSeconds))
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s", r.Name, r.Region, site, moment(r.From), moment(r.To), interval, r.Proof)
-		for _, state := range api.ServerStates {
+		for _, state := range statesIn(s) {
 			fmt.Fprint(w, "\t", length(state, r.StateMs[state]))
 		}
-		fmt.Fprintf(w, "\t%s\t%d of %d\t%s\n", length("", r.FlaggedMs), r.Confirmed, r.Checks, cmp.Or(r.Challenge, "-"))
+		distance := "unknown"
+		if r.MaxKmOutside != nil {
+			distance = fmt.Sprint("at most ", *r.MaxKmOutside)
+		}
+		fmt.Fprintf(w, "\t%s\t%d of %d\t%s\t%s\n", length("", r.FlaggedMs), r.Confirmed, r.Checks, distance, cmp.Or(r.Challenge, "-"))
 	}
+	fmt.Fprintln(w, "\nKM OUTSIDE is the least distance beyond the border that a check signed, on the server's worst day with any check.")
 }
 
 func header(w io.Writer, rows int, columns string) {

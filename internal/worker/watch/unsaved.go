@@ -1,7 +1,7 @@
 package watch
 
 // A long list is one edit, which is dated before its first part. But each agent gets its new terms only once its own part is
-// saved, which can be minutes later. This file lets a fold go on meanwhile, and holds none of that wait against a server.
+// saved, which can be minutes later. This file lets a fold go on meanwhile, and take in what checks under the old terms prove.
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/worker/watch/state"
 )
 
 // savings has one entry for each long list, by savingID. It is written with the last part. Earlier releases ignore it.
@@ -87,23 +86,4 @@ func (s *Service) savingsSince(ctx context.Context, snapshot *catalog.Snapshot, 
 // editRevision changes with each change to a tenant's servers, but not from one part of a list to the next.
 func editRevision(snapshot *catalog.Snapshot, tenant string) uint64 {
 	return cmp.Or(unfinished.RevisionOf(snapshot, tenant), watchers.RevisionOf(snapshot, tenant))
-}
-
-// outwaited reports whether a progress that followed one timeline has waited for a list after the next says that it was saved.
-func (t *timeline) outwaited(next *timeline, p *progress) bool {
-	was, is := t.savings[t.last.Number], next.savings[t.last.Number]
-	return was.ToMs > p.LatestMs && is.ToMs < p.LatestMs
-}
-
-// awaitTerms comes before a memory is moved on to a time. It takes in how much of that its version was still being saved.
-func (f *fold) awaitTerms(s *server, m *state.Server, toMs int64) {
-	list, long := f.savings[s.Began.Number]
-	if !long {
-		return
-	}
-	savedMs := min(toMs, list.ToMs)
-	m.AwaitTerms(savedMs, f.excuses(s))
-	if s.ShortenedMs == s.Began.AtMs {
-		m.Terms.ShortenedMs = savedMs
-	}
 }

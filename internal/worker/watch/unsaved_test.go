@@ -3,7 +3,6 @@ package watch
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,53 +54,17 @@ func TestAMoveReachesTheFeedWhileALongListIsBeingSaved(t *testing.T) {
 	}
 }
 
-func TestTheTimeThatAListTakesToSaveIsHeldAgainstNoServer(t *testing.T) {
-	running := map[string]attempt{"z": honest}
-	for name, c := range map[string]struct {
-		enrolled bool
-		edit     func(*api.Server)
-		// learns is how long its agent takes after the last part.
-		learns time.Duration
-	}{
-		"moved":     {true, nudge, interval},
-		"shortened": {true, func(s *api.Server) { s.IntervalSeconds = 20 }, 55 * time.Second},
-		"new":       {false, func(s *api.Server) { s.IntervalSeconds = 20 }, 45 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			fromMs := r.NowMs()
-			r.enrol("first")
-			meanwhile := func() { r.serve(10 * interval) }
-			if c.enrolled {
-				r.enrol("z")
-				r.check("z", honest)
-				meanwhile = func() { r.rounds(10, running, 0) }
-			}
-			r.saveLongList(r.endingWith("z", c.edit), func() {
-				meanwhile()
-				r.state("z")
-			})
-			r.serve(c.learns)
-			r.check("z", honest)
-			require.Empty(t, r.stated("acme", fromMs).Incidents)
-			r.serve(3 * interval)
-			require.Equal(t, "silent stopped", r.state("z"))
-		})
-	}
-}
-
-func TestNoSlotIsMissedWhileItsTermsAreBeingSaved(t *testing.T) {
+func TestChecksThatALongListOvertakesAreNoVerdictUnderItsTermsAndNoIncident(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
-	r.enrol("db")
-	r.setData("db", commitment(1).String())
-	r.slots(3, 0)
-	r.saveLongList(r.endingWith("db", nudge), func() { r.slots(10, 0) })
-	r.slots(3, 0)
+	r.enrol("z")
+	r.check("z", honest)
+	r.saveLongList(r.endingWith("z", nudge), func() { r.rounds(10, map[string]attempt{"z": honest}, 0) })
+	r.check("z", honest)
+	r.serve(interval)
 	statement := r.stated("acme", fromMs)
 	require.Empty(t, statement.Incidents)
-	require.Positive(t, statement.Servers[0].Sampling.Slots)
-	require.Zero(t, statement.Servers[0].Sampling.Missed)
+	require.Equal(t, map[api.ServerState]int64{api.StateSilent: 10 * interval.Milliseconds(), api.StateConfirmed: interval.Milliseconds()}, statement.StateMs)
 }
 
 func TestALongListEndsNoSilence(t *testing.T) {

@@ -1,0 +1,166 @@
+package watch
+
+// This file adds up a server's slots and distances, for one day and then for a row of a statement.
+
+import (
+	"math"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/worker/watch/compact"
+	"regioncheck/internal/worker/watch/state"
+)
+
+// unbounded is the distance of a check that signed none.
+const unbounded = math.MaxInt32
+
+// measured is the part of an account that only measuringRules have.
+//
+// A slot belongs to the account in whose time it begins, which is before anyone knows its challenge. So no host can choose which
+// slots count. One that spans midnight belongs to neither day.
+type measured struct {
+	// Slots are all that began. Clean and Slow are those that had a verdict.
+	Slots, Clean, Slow int
+	Runs               uncleanRuns
+	// Checked says that it had a check. KmOutside is the least distance beyond the border that one signed.
+	Checked   bool
+	KmOutside int
+}
+
+func (m *measured) code(c *compact.Coder) {
+	for _, count := range [...]*int{&m.Slots, &m.Clean, &m.Slow, &m.Runs.Long, &m.KmOutside} {
+		compact.Int(c, count)
+	}
+	for _, ms := range [...]*int64{&m.Runs.Clean.FromMs, &m.Runs.Clean.ToMs, &m.Runs.Longest.FromMs, &m.Runs.Longest.ToMs} {
+		c.Time(ms)
+	}
+	c.Bool(&m.Checked)
+}
+
+func (m *measured) addTime(slots state.Slots, next state.Stretch, midnightMs int64) {
+	m.Slots += slots.Begun(next.FromMs, min(next.ToMs, midnightMs-slots.LengthMs+1))
+}
+
+// addSlot counts a slot only if it lies within the account's time.
+func (m *measured) addSlot(slot state.AnsweredSlot, lengthMs int64, within span) {
+	lasted := span{slot.StartMs, slot.StartMs + lengthMs}
+	if slot.Clean {
+		m.Runs.join(uncleanRuns{Clean: lasted}, lengthMs)
+	}
+	switch {
+	case lasted.overlapMs(within) < lengthMs:
+	case slot.Clean:
+		m.Clean++
+	default:
+		m.Slow++
+	}
+}
+
+func (m *measured) addDistance(j *record.Judgement) {
+	km := unbounded
+	if j.Within != nil {
+		km = int(math.Ceil(j.MaxKmOutside))
+	}
+	if !m.Checked || km < m.KmOutside {
+		m.KmOutside = km
+	}
+	m.Checked = true
+}
+
+// join takes in the next account's. Delay can only enlarge a distance, so each day's best is kept, and the worst of those.
+func (m *measured) join(next *measured, slotMs int64) {
+	m.Slots += next.Slots
+	m.Clean += next.Clean
+	m.Slow += next.Slow
+	m.Runs.join(next.Runs, slotMs)
+	m.KmOutside = max(m.KmOutside, next.KmOutside)
+	m.Checked = m.Checked || next.Checked
+}
+
+// maxKmOutside is nil if some day's checks signed no distance, or there were none.
+func (m *measured) maxKmOutside() *int {
+	if !m.Checked || m.KmOutside == unbounded {
+		return nil
+	}
+	return new(m.KmOutside)
+}
+
+// sampling is for a row that lasted some time. A single confirmation shows that over half of the data was inside.
+func (m *measured) sampling(lasted span, slotMs int64, confirmed, guessable bool) *api.Sampling {
+	perMille := state.UnnoticedPerMille(m.Slots, m.Clean)
+	if guessable {
+		perMille = 1000
+	} else if confirmed {
+		perMille = min(perMille, 500)
+	}
+	runs := uncleanRuns{Clean: span{lasted.FromMs, lasted.FromMs}}
+	runs.join(m.Runs, slotMs)
+	runs.join(uncleanRuns{Clean: span{lasted.ToMs, lasted.ToMs}}, slotMs)
+	s := &api.Sampling{
+		Slots: m.Slots, Clean: m.Clean, Slow: m.Slow, Missed: max(0, m.Slots-m.Clean-m.Slow),
+		UnnoticedPercent: (perMille + 9) / 10, UnnoticedPerMille: perMille, UncleanRuns: runs.Long,
+	}
+	if runs.Long > 0 {
+		s.LongestUncleanFrom = instant(runs.Longest.FromMs)
+		s.LongestUncleanMs = runs.Longest.ToMs - runs.Longest.FromMs
+	}
+	return s
+}
+
+// uncleanRuns are the times between some clean slots.
+type uncleanRuns struct {
+	// Clean lasts from the first clean slot to the last, and is zero if there is none.
+	Clean span
+	// Long counts the runs of api.UncleanRun slots or more.
+	Long    int
+	Longest span
+}
+
+// join takes in later ones.
+func (r *uncleanRuns) join(next uncleanRuns, slotMs int64) {
+	switch {
+	case next.Clean == span{}:
+		return
+	case r.Clean == span{}:
+		*r = next
+		return
+	}
+	between := span{r.Clean.ToMs, next.Clean.FromMs}
+	if between.ToMs-between.FromMs >= api.UncleanRun*slotMs {
+		r.Long++
+	}
+	for _, each := range [...]span{between, next.Longest} {
+		if each.ToMs-each.FromMs > r.Longest.ToMs-r.Longest.FromMs {
+			r.Longest = each
+		}
+	}
+	r.Long += next.Long
+	r.Clean.ToMs = max(r.Clean.ToMs, next.Clean.ToMs)
+}
+
+// excusedSlots are those that releases up to 0.7.0 counted, which left out any that they excused. Counted includes the Slow and the Missed.
+type excusedSlots struct {
+	Counted int `json:"counted,omitzero"`
+	Slow    int `json:"slow,omitzero"`
+	Missed  int `json:"missed,omitzero"`
+}
+
+func (c excusedSlots) plus(d excusedSlots) excusedSlots {
+	return excusedSlots{c.Counted + d.Counted, c.Slow + d.Slow, c.Missed + d.Missed}
+}
+
+// sampling repeats what those releases signed. They gave credit for many slots only to a server that was never flagged in them.
+func (c excusedSlots) sampling(proven, flagged bool) *api.Sampling {
+	s := &api.Sampling{Slots: c.Counted, Slow: c.Slow, Missed: c.Missed}
+	switch {
+	case !proven:
+		s.UnnoticedPercent = 100
+	case flagged || c.Counted < 24:
+		s.UnnoticedPercent = 50
+	case c.Counted < 576:
+		s.UnnoticedPercent = 5
+	default:
+		s.UnnoticedPercent = 1
+	}
+	return s
+}

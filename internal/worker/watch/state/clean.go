@@ -1,0 +1,100 @@
+package state
+
+// A slot is clean if one of two verifiers that were fixed beforehand signed that it got no slow answer. A host can spoil a clean
+// slot, by withholding, delay or an edit, but cannot make one. So the share of all slots that were clean bounds how much of its
+// data it has moved, whatever became of the others.
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/dataproof"
+)
+
+// AllSlow is the number of slow answers in a report that is missing.
+const AllSlow = math.MaxUint8
+
+// Witnesses are two verifiers whose slow answers count. Either may be empty.
+type Witnesses [2]string
+
+// Answers are what a verdict shows of a slot.
+type Answers struct {
+	// MomentMs is that of its challenge.
+	MomentMs int64
+	// Slow has the number of slow answers at each verifier that was picked and healthy. A missing report has AllSlow.
+	Slow map[string]uint8
+	// Anchors are the best two, if it was CONFIRMED.
+	Anchors Witnesses
+	// Nearest are the two verifiers in Slow that are nearest to the site. The host has no say in which they are.
+	Nearest Witnesses
+}
+
+func (a *Answers) slowAt(witnesses Witnesses) (slow []uint8) {
+	for _, name := range witnesses {
+		if count, tookPart := a.Slow[name]; tookPart {
+			slow = append(slow, count)
+		}
+	}
+	return slow
+}
+
+// cleanBy lets the nearest verifiers stand in for witnesses that were not picked, or have failed.
+func (a *Answers) cleanBy(witnesses Witnesses) bool {
+	slow := a.slowAt(witnesses)
+	for _, name := range a.Nearest {
+		if len(slow) < len(witnesses) && name != "" && !slices.Contains(witnesses[:], name) {
+			slow = append(slow, a.Slow[name])
+		}
+	}
+	return slices.Contains(slow, 0)
+}
+
+// An AnsweredSlot has had its verdict, under the terms that it began with.
+type AnsweredSlot struct {
+	StartMs int64
+	Clean   bool
+}
+
+// answeredSlot returns nil for a slot's second verdict, and for a slot that an edit has cut. A host could otherwise edit the
+// server until it had a lucky challenge.
+func (s *Server) answeredSlot(v *Verdict) *AnsweredSlot {
+	if v.Slot == nil || v.Slot.MomentMs < s.Score.DoneMs {
+		return nil
+	}
+	slots := s.Terms.Slots()
+	startMs := slots.Start(slots.At(v.Slot.MomentMs))
+	if startMs < s.Terms.EditedMs {
+		return nil
+	}
+	return &AnsweredSlot{StartMs: startMs, Clean: v.Outcome != api.Rejected && v.Slot.cleanBy(s.witnesses())}
+}
+
+// cleanChance is the most for a host that keeps a share of its data far outside, and has kept none of what it can guess.
+// A near verifier samples fewer blocks than a far one.
+func cleanChance(moved float64) float64 {
+	atOne := math.Pow(1-moved*(1-dataproof.MaxGuessable), float64(dataproof.Near.Blocks*dataproof.Near.Probes))
+	return 1 - (1-atOne)*(1-atOne)
+}
+
+// UnnoticedPerMille returns the least share of its data with which, kept far outside throughout, a host would get so many
+// clean slots less than once in 100 tries. It is 1000 if there is none. The tail of the binomial is bounded by Chernoff's rule.
+func UnnoticedPerMille(slots, clean int) int {
+	if clean == 0 {
+		return 1000
+	}
+	hits, misses := float64(clean), float64(max(slots-clean, 0))
+	share := hits / (hits + misses)
+	return sort.Search(1000, func(perMille int) bool {
+		chance := cleanChance(float64(perMille) / 1000)
+		if chance >= share {
+			return false
+		}
+		surprise := hits * math.Log(share/chance)
+		if misses > 0 {
+			surprise += misses * math.Log((1-share)/(1-chance))
+		}
+		return surprise >= math.Log(100)
+	})
+}

@@ -1,0 +1,78 @@
+# A statement signs measurements, and never blame
+
+This supersedes [the service's own faults](own-faults.md), and what [slots](data-slots.md) and [the fold](server-fold.md) say of excuses and of signed flags.
+
+## The problem
+
+Statements had false lines in every release. A reviewer of 0.7.0 (a model) sorted those that were left, and nearly all had one cause: the statement said whose fault a gap was.
+"Stopped being checked" meant that the service had worked, and a slot that was left out meant that it had not. The service cannot know either. A dead balancer and a stopped agent send it the same nothing.
+Each round had added an excuse for one more fault, and each excuse was something for a host to earn.
+
+| Shown on 0.7.0, in a model's trials | Signed |
+|---|---|
+| A rejected server came home, and could not be confirmed | "Proven outside" for 77 s and on, beside 18 verdicts with `max_km_outside` 0 |
+| 20 honest servers on one busy core | 3 to 9 incidents |
+| A balancer that failed only for agents, a cut of UDP under 1.5 s, a route that delays packets | Stopped servers, slow slots, `slow_answers` |
+| A host withheld its unlucky slots in an outage | Nothing |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More excuses | Six rounds did that. For the last cases the bytes that arrive are the same, so no rule exists. |
+| Sign alerts, and call them suspicion | A customer reads a signed incident as a finding, whatever its footnote. |
+| **Sign only what verdicts show** | Chosen. Each moment is confirmed, rejected, measured without proof or without a verdict. Alerts stay, unsigned. |
+
+A test folds random events with and without outages, and requires the same times. Another works a statement out again from the audit log of a cluster under random faults.
+
+## Moved data
+
+A slot is clean if one of two verifiers that were fixed beforehand signed no slow answer. With a share m abroad, of which 5% can be guessed, one verifier's 93 blocks are all near with the chance (1 − 0.95 m)⁹³.
+The bound is the least m for which so many clean slots have a chance under 1%. It uses Chernoff's bound on the binomial, which is four lines, and a test holds it to the exact tail.
+
+| Clean of 576 | The reviewer's figure | Built, rounded up to 0.1% | 0.7.0 |
+|---|---|---|---|
+| 97% | 0.3% | 0.4% | 1% if all were counted, else 5% |
+| 81% | 0.75% | 0.8% | 5% |
+| 70% | 1.0% | 1.1% | 5%, or 50% once flagged |
+
+## Attempts to break it
+
+| Attempt | Result |
+|---|---|
+| Withhold slots or reports, also in outages | The slot is not clean. With 5% abroad, five tactics each got under 20% confirmed time and a bound of 5% or more. |
+| Move everything for an hour | 50 minutes are not confirmed, and the run of 24 slots is pointed out |
+| Change the interval and back until a challenge is lucky | **Broke the first design,** in which such a slot only went uncounted. That edit ends no confirmation, so the host would have been confirmed throughout. A slot that an edit cuts now earns no confirmed time either. |
+| Put the label on only for lucky slots | The same rule stops it: a slot counts for the version at its start |
+| Make the interval longer after a silence | The old check counted again, as measured. An old test caught it. |
+| Withhold a REJECTED | It works, and always did: the last confirmation runs out, and the rest has no verdict. So "withholding only worsens the figures" holds for slots, and for confirmed time beyond two intervals. |
+| Take the label off while a server is abroad | The gap is listed with its dates, but no longer lowers the confirmed share. It did in 0.7.0, where four servers that were always confirmed scored 62.55%. |
+| Draw a wide border called `DE` | The heading says whose it is and where it lies, and `verify --border` refuses it |
+
+A slot across midnight is counted in neither day. Counting it at its start would have given an honest server a missed slot on most days, since a stored day cannot change.
+
+## Outside
+
+The alert is a function of a REJECTED's discs and the border in force. The server's memory holds the verdict's number, and the discs are read from the ledger, so an erasure leaves none behind.
+The proposal was to keep only the sharpest. But a host could then push it out with a REJECTED from elsewhere, under a border drawn for that. One is kept for each of five borders, and a sharper one stands in for later ones.
+An honest server that moved to another region, and cannot be confirmed there, now stays `outside`. [That had ruled this design out](bugs/outside-lapses.md) while the flag was signed.
+
+## The upgrade
+
+A 0.7.0 worker may go on from whatever this one has stored.
+
+| Option | Why not |
+|---|---|
+| Count by the old rules until the finish | It keeps all of the excuses alive |
+| Keep a second progress under other keys | Two accounts of one day would differ, and 0.7.0 would not erase from the second |
+| **Store the new times in the old form** | Chosen. The four kinds are four of 0.7.0's standings, picked so that it finds no incident in them. |
+
+Slots and distances are a tail of the record, which only days that begin at cluster version 4 have. This release adds no slots to an earlier day, because 0.7.0 would give credit for them as if they had passed its score.
+So the day of the upgrade has a weak bound. While a 0.7.0 worker runs it can still sign its own alerts, and it has no excuses for what newer coordinators refuse. Such days are marked `counted_earlier`.
+
+## What it costs
+
+- A host no longer has the service's signed word that a gap was not its fault.
+- An overload, a dead balancer, a few verifiers without UDP or a long list at intervals of seconds can raise alerts about honest servers. `--public-url` makes the balancer's failure an outage.
+- The alert `slow_answers` is easier to dodge: clean slots of other data lower the score, and a server that was never confirmed has none. Its statement shows both.
+- At an interval of 5 s a confirmation spans two slots, so one slow slot can cost confirmed time. From 10 s it takes four in a row.
