@@ -85,9 +85,10 @@ func (a *app) restoreCommand() *cobra.Command {
 		Use:   "restore FOLDER",
 		Short: "Make a new ledger from a backup",
 		Long: `Make a new ledger from a backup, after a majority of the replicas' disks are lost. Stop every replica
-first. The new ledger has one replica, the one whose credentials are given: start it, and bring the
-others back with 'regioncheck replica replace' and empty data folders. If the other nodes are lost
-too, use 'regioncheck recover'.
+first. Start the one whose credentials are given, and bring the others back with 'regioncheck replica
+replace' and empty data folders. Checks get retry-later until two of three, or four of five, have
+copied the ledger, so remove any that will not return. If the other nodes are lost too, use
+'regioncheck recover'.
 
 What was saved after the backup is lost. Older challenges get no new verdict, and each tenant's
 sequence numbers jump, so that none is given twice. Later erasures and changes are applied again, from
@@ -126,7 +127,7 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		}
 		restored.MissingPacks = losses.short.MissingPacks
 		return a.say(cmd, restored, "Restored %d verdicts, as of %s. Start %s on %s.%s",
-			restored.Verdicts, restored.AsOf.Format(time.RFC3339), self.Name, data, restoredNotes(restored))
+			restored.Verdicts, restored.AsOf.Format(time.RFC3339), self.Name, data, learnersAdvice(losses.learners)+restoredNotes(restored))
 	})
 	command.Flags().StringVar(&data, "data", "", "the replica's data folder, which must be empty")
 	losses.add(command)

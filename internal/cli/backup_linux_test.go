@@ -86,6 +86,8 @@ func TestForceBackupAndRestore(t *testing.T) {
 	require.NoError(t, os.Rename(own+".away", own))
 	require.NoError(t, try(0, "are applied again: 1", append(restore, list("replica-2"), list("replica-3"))...))
 	require.NoError(t, lab.Heal(scenario.Kill, "replica-1"))
+	require.NoError(t, os.RemoveAll(filepath.Join(lab.Dir, "nodes/replica-2/data")))
+	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
 
 	await(0, "CONFIRMED", check...)
 	require.NoError(t, try(0, "PROPOSED", "audit", "set-aside"))

@@ -27,6 +27,9 @@ import (
 
 // lossFlags are what restore and recover are told of erasures and of loss.
 type lossFlags struct {
+	// learners are set by a restore, and name the replicas that have yet to copy it.
+	learners []string
+
 	lists                []string
 	accept, erasuresOnly bool
 	// without is only restore's, since recover gives up every coordinator.
@@ -171,9 +174,15 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 		restored := catalog.New(content)
 		// After a rotation they trust the backup's authority too, which does not make it trust them.
 		issuers := slices.DeleteFunc(slices.Clone(id.Trusted()), func(ca *x509.Certificate) bool { return id.Certificate().CheckSignatureFrom(ca) != nil })
-		switch snapshot, err := restored.Sync(ctx); {
-		case err != nil:
+		snapshot, err := restored.Sync(ctx)
+		if err != nil {
 			return err
+		}
+		to.Learners = learnersBeside(to.Replica.Name, snapshot)
+		for _, learner := range to.Learners {
+			f.learners = append(f.learners, learner.Name)
+		}
+		switch {
 		case !f.accept && enrol.Foreign(snapshot, issuers):
 			return errors.New("the backup is from before these credentials' authority, and no change that is applied has that, so no node could use it: " +
 				"empty the data folder, and give every list or use 'regioncheck recover'")
@@ -188,6 +197,25 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 			return nil
 		})
 	}
+}
+
+// learnersBeside returns the other enrolled replicas. They stay members, so that nothing is answered from the restored disk alone.
+// The catalog is asked and not the backup's membership, since the lists have brought it up to date.
+func learnersBeside(restored string, snapshot *catalog.Snapshot) (learners []entry.Replica) {
+	for _, node := range enrol.WithRole(snapshot, identity.Ledger) {
+		if node.Spec.Name != restored && !node.Spec.Spare {
+			learners = append(learners, entry.Replica{Name: node.Spec.Name, Addr: node.Spec.Address, Learner: true})
+		}
+	}
+	return learners
+}
+
+func learnersAdvice(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\nChecks get retry-later until each verdict would be on a majority of the replicas. "+
+		"Bring back %s with 'regioncheck replica replace' and empty data folders, and remove any that will not return.", strings.Join(names, ", "))
 }
 
 func (f *lossFlags) shortfallAdvice() (lines []string) {

@@ -223,6 +223,12 @@ func (a *app) removing(role identity.Role, command *cobra.Command) *cobra.Comman
 	command.Args = cobra.ExactArgs(1)
 	remove := func(a *app, cmd *cobra.Command, args []string, service *operator.Client) error {
 		node, err := findNode(cmd, service, args[0], role)
+		if err != nil && role == identity.Ledger && isLeftInLedger(cmd, service, args[0]) {
+			if err := service.RemoveNode(cmd.Context(), args[0], force); err != nil {
+				return err
+			}
+			return a.say(cmd, api.NodeSpec{Name: args[0], Role: string(role)}, "%s has left the ledger.", args[0])
+		}
 		if err == nil && role == identity.Verifier {
 			_, err = drain(cmd, service, force, node.Name)
 		} else if err == nil && !force {
@@ -243,4 +249,10 @@ func (a *app) removing(role identity.Role, command *cobra.Command) *cobra.Comman
 	command.Flags().BoolVar(&force, "force", false, "do it at once, even if the service suffers")
 	addPatienceFlag(command)
 	return command
+}
+
+// isLeftInLedger reports whether a name is still a member of the ledger, as after a recovery that has lost the replica's removal.
+func isLeftInLedger(cmd *cobra.Command, service *operator.Client, name string) bool {
+	status, err := service.Status(cmd.Context())
+	return err == nil && slices.ContainsFunc(status.Replicas, func(r api.ReplicaStatus) bool { return r.Name == name })
 }

@@ -220,19 +220,20 @@ func (d *drill) returnAfterRestore() {
 	d.wait(time.Second)
 	defer d.excuse(oneVoter)()
 	d.restore(backup, "l1", since)
-	d.hold(d.ctx, period{Kind: "after a restore", Each: true}, normalWithin)
+	d.hold(d.ctx, period{Kind: "while the restored ledger was on one disk", ReadsOnly: true}, periodLength)
 
 	d.revive(old...)
 	d.restart("c1")
-	d.hold(d.ctx, period{Kind: "beside the replaced ledger", Each: true}, normalWithin)
+	d.hold(d.ctx, period{Kind: "beside the replaced ledger", ReadsOnly: true}, periodLength)
 	d.pause("l1")
 	d.restart("c2")
 	d.wait(time.Second)
 	d.stops("with only the replaced ledger running")
 	d.revive("l1")
 	d.heal()
-	d.serves("once the replaced ledger had heard of the new one")
+	d.hold(d.ctx, period{Kind: "once the replaced ledger had heard of the new one", ReadsOnly: true}, periodLength)
 	d.rejoin()
+	d.hold(d.ctx, period{Kind: "after a restore", Each: true}, normalWithin)
 }
 
 // backUpASurvivor loses two disks of three, and restores from the third. Every verdict must be kept.

@@ -166,7 +166,7 @@ const refusedWithoutMajority = "repeats and reads that were refused while a majo
 func (f *findings) judgeMajorities() {
 	judge := func(what string, r reply) {
 		switch {
-		case !f.majorityGone(r.Sent, r.Ended):
+		case !f.majorityGone(r.Sent, r.Ended), f.excused(r.Sent, r.Ended, oneVoter): // Its one disk has all of the backup.
 		case r.ok() || r.Status == http.StatusGone:
 			f.breaks("4 a repeat or a read needs a majority", "%s: %+v", what, r)
 		default:
@@ -198,5 +198,5 @@ func (f *findings) majorityGone(from, to instant) bool {
 			gone++
 		}
 	}
-	return f.Replicas-gone <= f.Replicas/2 && !f.excused(from, to, oneVoter)
+	return f.Replicas-gone <= f.Replicas/2
 }

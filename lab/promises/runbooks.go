@@ -107,7 +107,7 @@ func (d *drill) keepsSetAside() {
 	}
 }
 
-// restore starts a dead replica as a new ledger, which may lack what was returned after since.
+// restore starts a dead replica as a new ledger, which may lack what was returned after since. It gives no verdict until others rejoin.
 func (d *drill) restore(backup, name string, since instant) {
 	d.wipe(name)
 	d.site.operator = name

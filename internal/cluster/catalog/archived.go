@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 )
 
 // An archiving Store is a running ledger, and not a backup that is being read.
@@ -17,4 +18,11 @@ func (c *Catalog) AwaitArchive(ctx context.Context) error {
 		return store.AwaitArchive(ctx)
 	}
 	return nil
+}
+
+// OnAMinority reports whether a restored ledger has yet to be copied by enough replicas, so that its changes may be on one disk.
+// If it reports false, a majority has every change that was made before the call.
+func (c *Catalog) OnAMinority(ctx context.Context) (bool, error) {
+	rows, err := c.store.Scan(ctx, ledger.Range{From: entry.SpreadingKey, To: entry.SpreadingKey + "\x00"})
+	return len(rows.Entries) > 0, err
 }

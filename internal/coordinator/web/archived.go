@@ -13,6 +13,17 @@ import (
 // notArchived is what its caller is told until then.
 const notArchived = "this is in force, but the archive does not have it yet, so a loss of every replica would undo it: the operator's `regioncheck status` says why"
 
+// notSpread is the same for a restored ledger, which commits on fewer than a majority until the other replicas have copied it.
+const notSpread = "this is in force, but too few replicas have copied the restored ledger, so the loss of a disk could undo it: the operator's `regioncheck status` names them"
+
+// MendsLedger is for a route by which the operator brings those replicas back or removes them. It cannot wait for them.
+func MendsLedger(handle func(*Request) (any, error)) func(*Request) (any, error) {
+	return func(r *Request) (any, error) {
+		r.mendsLedger = true
+		return handle(r)
+	}
+}
+
 // AnswerOnceArchived makes the answer wait even if the request writes nothing. That is for the repeat of a change which is
 // in force, and perhaps not in the archive.
 func (r *Request) AnswerOnceArchived() { r.awaitsArchive = true }
@@ -30,8 +41,18 @@ func OnceArchived(handle func(*Request) (any, error)) func(*Request) (any, error
 }
 
 func (r *Request) awaitArchive() error {
-	if r.awaitsArchive && r.catalog.AwaitArchive(r.Context()) != nil {
+	if !r.awaitsArchive {
+		return nil
+	}
+	if r.catalog.AwaitArchive(r.Context()) != nil {
 		return Unavailable(notArchived)
 	}
-	return nil
+	if r.mendsLedger {
+		return nil
+	}
+	onAMinority, err := r.catalog.OnAMinority(r.Context())
+	if err == nil && onAMinority {
+		return Unavailable(notSpread)
+	}
+	return err
 }

@@ -64,6 +64,8 @@ type Request struct {
 	changed  bool // Change has succeeded
 	// awaitsArchive holds the answer back until the archive has every change so far.
 	awaitsArchive bool
+	// mendsLedger spares it the wait for a restored ledger's other replicas.
+	mendsLedger bool
 	// untimed is a JSON route's context before its time limit.
 	untimed context.Context
 	allowed time.Duration // beyond requestTimeout

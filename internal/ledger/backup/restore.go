@@ -47,7 +47,7 @@ type Target struct {
 	FS      vfs.FS
 	Dir     string
 	Replica entry.Replica
-	// Learners are further replicas, which copy the ledger from the first.
+	// Learners are further replicas, which copy the ledger from the first. No verdict is saved until enough of them have.
 	Learners []entry.Replica
 	// Archive, if set, lets Use read the verdicts that are archived.
 	Archive pack.Archive
@@ -67,7 +67,7 @@ type Target struct {
 }
 
 // Restore fills an empty data folder from a backup. The result is a new
-// cluster whose only replica is the target. It refuses challenges from before
+// cluster whose only voter is the target. It refuses challenges from before
 // its first start, and its sequence numbers jump, because the old cluster may
 // have returned verdicts that the backup lacks. As in a force, what is not known to be committed is set aside.
 func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Progress) (Restored, error) {

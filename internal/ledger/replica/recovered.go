@@ -9,7 +9,7 @@ import (
 	"regioncheck/internal/ledger/rpc"
 )
 
-// A recovery makes one voter, and learners that copy the ledger from it. Raft would commit on that one disk, so no verdict is
+// A restore or a recovery makes one voter, and learners that copy the ledger from it. Raft would commit on that one disk, so no verdict is
 // saved until every quorum of the voters is a majority of all the members. The catalog can change, so that the cluster can be mended.
 
 var errSpreading = fmt.Errorf("%w: too few replicas have copied the recovered ledger", rpc.ErrElsewhere)

@@ -9,6 +9,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -36,8 +37,12 @@ func (s *service) removeNode(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if node, known := enrol.Nodes.Get(snapshot, name); known && node.Role() == identity.Ledger {
+	node, known := enrol.Nodes.Get(snapshot, name)
+	if known && node.Role() == identity.Ledger {
 		return s.removeReplica(r, name)
+	}
+	if !known && s.isMember(r.Context(), name) { // A list that came after a recovery has ended only its enrolment.
+		return done{}, s.setMember(r.Context(), api.NodeSpec{Name: name}, false)
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		node, err := s.removable(r, tx, name)
@@ -48,6 +53,11 @@ func (s *service) removeNode(r *web.Request) (any, error) {
 		}
 		return done{}, s.Registry.Remove(tx, node)
 	})
+}
+
+func (s *service) isMember(ctx context.Context, name string) bool {
+	status, _ := s.Replicas.Status(ctx) // With no status there is no member to remove.
+	return slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Name == name })
 }
 
 // removeReplica takes it out of the ledger first, since it needs its certificate for as long as it is a member.
