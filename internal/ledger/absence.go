@@ -2,12 +2,10 @@ package ledger
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/sleep"
-	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
 
@@ -109,21 +107,5 @@ func (c *Client) Absent() bool {
 	defer c.mu.Unlock()
 	return c.absences.held() || c.absences.underWay(time.Now())
 }
-
-// InNewHistory reports whether an operator has recovered the ledger for nodes that are all new: this client knows no mark at all,
-// and no coordinator is known to have served that history. Nodes with earlier marks may have been put back to just after a restore.
-func (c *Client) InNewHistory() bool {
-	marks, _ := c.memory.recall()
-	marked := slices.ContainsFunc(marks, func(m entry.Mark) bool { return m.Index > 0 })
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !marked && c.view.History.Floor() > 0 && c.view.History != c.ServedIn()
-}
-
-// ServedIn returns the last history that some coordinator is known to have served, or 0.
-func (c *Client) ServedIn() entry.History { return entry.History(c.servedIn.Load()) }
-
-// NoteServed takes another client's ServedIn.
-func (c *Client) NoteServed(history entry.History) { c.servedIn.Store(uint64(history)) }
 
 func (a *absences) held() bool { return a.vouched != a.ended }

@@ -32,8 +32,6 @@ type Client struct {
 	closed chan struct{}
 	memory memory
 	kept   atomic.Pointer[keptMarks]
-	// servedIn is the last history in which a reply has shown a list of coordinators.
-	servedIn atomic.Uint64
 	// worker is set by AsWorker.
 	worker atomic.Bool
 	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.

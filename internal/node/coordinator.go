@@ -26,7 +26,6 @@ import (
 	"regioncheck/internal/coordinator/spread"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
@@ -73,13 +72,13 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	defer stopKeeping()
-	oneWillDo := func() bool { return n.WithoutWitness || client.InNewHistory() }
+	oneWillDo := func() bool { return n.WithoutWitness }
 	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, OneWillDo: oneWillDo, Log: n.Log})
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
 	keepList := p.catalog.KeepList(client, store.NoteKeeper{FS: vfs.Default, Path: filepath.Join(n.Credentials, store.NoteFile), Replica: n.id.Name}, n.Log)
 	defer background(ctx, func(ctx context.Context) { n.keepCurrent(ctx, p) })()
-	peers, err := n.lookAround(ctx, p.roster, client)
+	peers, err := n.lookAround(ctx, p.roster)
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -182,16 +181,17 @@ func (n *node) newParts(client datedLedger, newCatalog func(catalog.Store) *cata
 	return p
 }
 
-// lookAround tells the roster which verifiers to expect, and the coordinator's own client whether the ledger's history is new.
+// lookAround tells the roster which verifiers to expect, and whether they must be heard before this coordinator serves.
 // It returns the other coordinators' addresses. Only those nodes can tell whether the ledger has been rolled back, so all else that it reads is dropped.
-func (n *node) lookAround(ctx context.Context, r *roster.Roster, own *ledger.Client) (peers []string, err error) {
+func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string, err error) {
 	client := n.keeper.newLedgerClient()
 	defer client.Close()
 	p := n.newParts(datedLedger{client, r.NoLater}, catalog.WithoutTenants)
 	p.roster = r
 	err = n.openCatalog(ctx, p)
-	own.NoteServed(client.ServedIn())
-	if !n.WithoutWitness && client.Verdicts() > 0 && len(enrol.WithRole(p.catalog.Snapshot(), identity.Verifier)) > 0 {
+	// A recovered ledger with no verdict may be an old copy of one that went on to return some.
+	mayHaveServed := client.Verdicts() > 0 || client.Floor() > 0
+	if !n.WithoutWitness && mayHaveServed && len(enrol.WithRole(p.catalog.Snapshot(), identity.Verifier)) > 0 {
 		r.Witness().RequireWitness()
 	}
 	return n.otherCoordinators(p), err

@@ -12,8 +12,8 @@
 
 **Cost.** After a force or a restore with most verifiers lost, the first coordinator needs `--without-witness`.
 
-**What is left.** One verifier is still enough where neither it nor the coordinator has any mark, since a recovered cluster must serve before its fleet is back. Disks from between a `recover` and its first answer are like that. Their replica saves nothing without its learners, if the plan has any.
+**The rest, in 0.8.0.** One verifier stayed enough where neither it nor the coordinator had any mark, so that a recovered cluster could serve before its fleet was back. Disks from between a `recover` and its first answer are like that, and denied a returned verdict.
+That exemption is deleted, with the record of which history had been served. In a model's trial of 0.7.0 that alone failed, since a ledger with no verdict needed no witness at all. That now holds only for a ledger that has never been recovered.
+A recovery with most verifiers lost needs `--without-witness` too.
 
-**Test.** `TestAHistoryIsNewOnlyToAClientThatKnowsNoMark`.
-
-`TestKnownARollbackToJustAfterARecoveryTakesOneVerifier` shows what is left, and is expected to fail.
+**Test.** `TestOneVerifierCannotVouchForDisksFromJustAfterARecovery`.

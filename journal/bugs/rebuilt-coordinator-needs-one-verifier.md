@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAHistoryIsNewOnlyToAClientThatKnowsNoMark`, and `TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny`.
+**Superseded** in 0.8.0, which [deletes both exceptions](one-zone-from-the-restore.md).

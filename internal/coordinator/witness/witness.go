@@ -42,7 +42,7 @@ type Config struct {
 	Marks    Marks
 	// Absent, if set, is ledger.Client.Absent. While it is true this coordinator is no witness for another.
 	Absent func() bool
-	// OneWillDo, if set, reports whether an operator has vouched for the ledger, as by a recovery on new machines. Most verifiers may be lost then.
+	// OneWillDo, if set, reports whether an operator has vouched for the ledger, with --without-witness. Most verifiers may be lost then.
 	OneWillDo func() bool
 	Log       *slog.Logger
 }
