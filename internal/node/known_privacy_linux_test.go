@@ -3,7 +3,6 @@
 package node_test
 
 import (
-	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -73,21 +72,6 @@ func TestKnownAHoldsLabelOutlivesTheErasure(t *testing.T) {
 
 		changes := c.must("audit", "changes", "--json", "--tenant", tenant)
 		knowntest.Fails(t, "traces-outlive-erasure", func(t require.TestingT) { require.NotContains(t, changes, "lawsuit") })
-	})
-}
-
-func TestKnownACutOffConsoleTakesARevokedAPIKey(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		c := start(t, 1, 2, 5)
-		key := decoded[api.APIKey](c, "api-keys", "create", "--scope", "monitor")
-		time.Sleep(10 * time.Second)
-		c.cutBetween("c2", "l1")
-		c.must("api-keys", "revoke", key.ID, "--url", c.URLs[0])
-
-		c.URLs = c.URLs[1:]
-		err := c.client(key.Secret).Do(t.Context(), http.MethodGet, "/v1/console/key", nil, nil)
-		simtest.Current().Shape(nil)
-		knowntest.Fails(t, "revoked-where-unheard", func(t require.TestingT) { require.Error(t, err) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -213,4 +214,19 @@ func TestNoRecoveryGivesARightBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACutOffConsoleTakesNoRevokedAPIKey(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 2, 5)
+		key := decoded[api.APIKey](c, "api-keys", "create", "--scope", "monitor")
+		time.Sleep(10 * time.Second)
+		c.cutBetween("c2", "l1")
+		c.must("api-keys", "revoke", key.ID, "--url", c.URLs[0])
+
+		c.URLs = c.URLs[1:]
+		err := c.client(key.Secret).Do(t.Context(), http.MethodGet, "/v1/console/key", nil, nil)
+		simtest.Current().Shape(nil)
+		require.Error(t, err)
+	})
 }

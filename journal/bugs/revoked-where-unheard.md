@@ -2,7 +2,7 @@
 
 **Found by** reviewers (models) of the gate and the console, by reading.
 
-**How it shows.** A gate takes a revoked signing key until it next fetches the keys, which is after a minute, or five if its fetches fail. A coordinator that has lost the ledger takes a revoked API key for the console's sign-in and its view of the replicas.
+**How it shows.** A gate takes a revoked signing key until it next fetches the keys, which is after a minute, or five if its fetches fail. Until 0.8.0, a coordinator that had lost the ledger took a revoked API key for the console's sign-in and its view of the replicas.
 
 On every other route an API key ends when its revocation is answered, since [changes wait for all coordinators](cut-off-coordinator-old-terms.md).
 
@@ -10,11 +10,10 @@ On every other route an API key ends when its revocation is answered, since [cha
 
 **What was considered.** Nothing was built. `keys revoke` could wait five minutes before it answers, but the thief's time would be the same. A gate that fetched the keys for each token would no longer check offline.
 
-**Tests.** `TestOnceARevocationIsAnsweredNoCoordinatorTakesTheAPIKey`. `TestKnownAGateKeepsARevokedSigningKey` and `TestKnownACutOffConsoleTakesARevokedAPIKey` show what is open.
+**Tests.** `TestOnceARevocationIsAnsweredNoCoordinatorTakesTheAPIKey`. `TestACutOffConsoleTakesNoRevokedAPIKey`. `TestKnownAGateKeepsARevokedSigningKey` shows what is open.
 
-## Why the console's part has no fix
+## The console's part is fixed
 
-The console must name the silent replicas while the ledger is down. A coordinator that is cut off sees exactly what it would see if the replicas were dead, so it must answer in both cases or in neither.
-A time limit only picks how long an outage may last before operators lose that view. A revocation could wait until every coordinator has heard it, but then one dead coordinator would keep a stolen key alive on every route.
-
-Such a key gets its own description and, with the scope `monitor`, the replicas' health. It gets no verdict and changes nothing, and it ends there when the coordinator next reads the catalog.
+0.7.0 argued that this had no fix: the console must name the silent replicas while the ledger is down, and a coordinator that is cut off sees exactly what it would see if they were dead. So it must answer in both cases or in neither.
+The wrong guess was the first half. `replica status` gives the same view with a replica's credentials, and the runbook uses that. So the console now answers in neither case, and its route for the replicas' health is deleted.
+A time limit would only have picked how long a stolen key works.

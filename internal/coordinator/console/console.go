@@ -22,7 +22,6 @@ import (
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/tally"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -40,7 +39,6 @@ var contentTypes = map[string]string{
 
 // Ledger is the part of a ledger.Client that the console reads.
 type Ledger interface {
-	Status(ctx context.Context) (ledger.Status, error)
 	NowMs() int64
 }
 
@@ -67,8 +65,7 @@ func Mount(ctx context.Context, rt *web.Router, config Config) {
 	go s.history.keep(ctx, config)
 
 	rt.Stream("GET /console/{file...}", web.Public, serveFile)
-	rt.JSON("GET /v1/console/key", web.LastKnownKey, s.key)
-	rt.JSON("GET /v1/console/ledger", web.LastKnownKey, s.ledgerHealth)
+	rt.JSON("GET /v1/console/key", web.AnyKey, s.key)
 	rt.JSON("GET /v1/console/activity", web.AnyKey, s.activity)
 	// This takes a coordinator's certificate in place of an API key.
 	rt.JSON(http.MethodPost+" "+peerPath, web.Public, s.peerSlots)

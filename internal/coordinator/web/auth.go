@@ -16,9 +16,6 @@ const (
 	Public api.Scope = ""
 	// AnyKey is the scope of a route that any valid API key may use.
 	AnyKey api.Scope = "*"
-	// LastKnownKey is AnyKey for a route that must answer while the ledger is down. The key may have
-	// been revoked since, so the route must tell of no verdict and change nothing.
-	LastKnownKey api.Scope = "**"
 )
 
 const lookupTimeout = 2 * time.Second
@@ -31,9 +28,7 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if !given {
 		return nil, api.Refuse(api.CodeUnauthorized, "send an API key as the header Authorization: Bearer KEY, or with --api-key-file or $REGIONCHECK_API_KEY")
 	}
-	if scope == LastKnownKey {
-		scope = AnyKey
-	} else if err := NeedFresh(rt.catalog); err != nil {
+	if err := NeedFresh(rt.catalog); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
@@ -123,8 +118,8 @@ func (r *Request) mayAnswer(ctx context.Context, to route) error {
 	switch {
 	case to.scope == Public || to.forwarded:
 		return nil // The worker answers for a forwarded request.
-	case to.scope == api.ScopeCheck || to.scope == LastKnownKey:
-		return r.keyHoldsIn(r.catalog.Snapshot()) // These cannot wait for the ledger.
+	case to.scope == api.ScopeCheck:
+		return r.keyHoldsIn(r.catalog.Snapshot()) // A check cannot wait for the ledger.
 	}
 	r.exchange.leaveTurn()
 	return r.ConfirmKey(ctx)

@@ -226,7 +226,7 @@ test("a hung coordinator that resumes does not blame the ledger", async (t) => {
   await inEach(async (page) => {
     await cell(page, "den-1").waitFor();
     // For a moment it had not heard from the ledger. Whether any call came in that moment is chance, so these two are answered as if they had.
-    await page.route("**/v1/console/key", (route) => route.fulfill({ json: { cut_off: true, tenants: [] } }), { times: 1 });
+    await page.route("**/v1/console/key", (route) => route.fulfill({ status: 503, json: { detail: "this coordinator cannot reach the ledger" } }), { times: 1 });
     await page.route("**/v1/console/activity", (route) => route.fulfill({ status: 503, json: { detail: "this coordinator cannot reach the ledger" } }), { times: 1 });
     await page.getByRole("link", { name: "overview" }).click();
     await page.getByText("Verdicts a second").waitFor();
@@ -241,9 +241,9 @@ test("the list of servers says that the ledger is down as soon as its coordinato
   const thaw = freeze(t, "replica-1", "replica-2");
   await sleep(cutOffMs);
   await inEach(async (page) => {
-    // The page asks every 2 s whether the coordinator is there. It has dealt with one answer when it asks again.
-    for (let n = 0; n < 2; n++) await page.waitForRequest("**/v1/console/key");
-    assert.ok(await page.getByRole("alert").getByText("The ledger is not answering").isVisible());
+    // The page asks every 2 s whether the coordinator is there. It believes the second refusal, and has dealt with that when it asks again.
+    for (let n = 0; n < 3; n++) await page.waitForRequest("**/v1/console/key");
+    assert.ok(await page.getByRole("alert").getByText("This coordinator cannot reach the ledger").isVisible());
     assert.ok(await page.locator(".stale").isVisible());
   });
   thaw();

@@ -204,16 +204,16 @@ test("the overview names a verifier that is down and the region that suffers, an
   await customer.getByText("less can be confirmed").waitFor({ state: "detached" });
 });
 
-test("while the ledger is down, a reload and a new sign-in are told which replicas are silent", async (t) => {
+test("while the ledger is down, a reload and a new sign-in are told so, and go on once it is back", async (t) => {
   const page = await signIn(t, lab.adminKey);
   await page.getByRole("cell", { name: "leading" }).waitFor();
   const thaw = freeze(t, "replica-1", "replica-2");
-  await page.getByText("The ledger is not answering").waitFor({ timeout: 60_000 });
+  await page.getByText("This coordinator cannot reach the ledger").waitFor({ timeout: 60_000 });
   await page.reload();
-  for (const each of [page, await signIn(t, lab.adminKey)]) await each.getByText("Silent replicas: replica-1, replica-2. That is 2 of 3.").waitFor();
-  const customer = await signIn(t, tenantKey);
-  await customer.getByText("The ledger is not answering").waitFor();
-  assert.equal(await customer.getByText("replica-1").count(), 0);
+  for (const each of [page, await signIn(t, lab.adminKey)]) {
+    await each.getByText("This coordinator cannot reach the ledger").waitFor();
+    assert.equal(await each.getByText("replica-1").count(), 0);
+  }
   thaw();
   await page.getByRole("cell", { name: "leading" }).waitFor();
 });

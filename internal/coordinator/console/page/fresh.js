@@ -1,27 +1,15 @@
 // Keeps a view up to date, and says so when it cannot.
 
-/** @import { Key, LedgerHealth, View } from "./types.js" */
+/** @import { Key, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { el, fill, listOf, warning } from "./dom.js";
+import { el, fill, warning } from "./dom.js";
 import { explain, Refusal } from "./session.js";
 
 /** The coordinator is asked this often whether it is there, and may take `answerMs` to say so. */
 const [pingMs, answerMs] = [2000, 3000];
 
-/**
- * Says that the ledger is down, if a new try shows it, and names the replicas.
- * @param {Session} session
- */
-async function ledgerFaults(session) {
-  const ledger = await /** @type {Promise<LedgerHealth>} */ (session.call("console/ledger"));
-  if (!ledger.down) return [];
-  const silent = ledger.replicas.filter((r) => !r.up).map((r) => r.name);
-  return [
-    "The ledger is not answering this coordinator, so it can make no checks and nothing here can be refreshed.",
-    ...(silent.length ? [`Silent replicas: ${listOf(silent)}. That is ${silent.length} of ${ledger.replicas.length}.`] : []),
-    ...ledger.replicas.filter((r) => r.up && r.problem).map((r) => `${r.name}: ${r.problem}.`),
-  ];
-}
+/** @param {unknown} error */
+const isRetryLater = (error) => error instanceof Refusal && error.status === 503;
 
 /**
  * Calls `step` again and again until the signal, except while the tab is out of sight.
@@ -48,13 +36,13 @@ export function keepFresh(session, main, view, on) {
   const { signal } = session;
   const [alert, content] = [el("div", { role: "alert" }), el("div", { class: "view" }, ...view.nodes)];
   main.append(alert, content);
-  /** @type {{ ledger: string[], failure: string, silent: boolean, cutOff: boolean, failed: boolean }} */
-  const known = { ledger: [], failure: "", silent: false, cutOff: false, failed: false };
+  /** @type {{ refusal: string, failure: string, silent: boolean, refused: boolean, failed: boolean }} */
+  const known = { refusal: "", failure: "", silent: false, refused: false, failed: false };
   const tell = (/** @type {Partial<typeof known>} */ news) => {
     if (signal.aborted) return;
-    const { ledger, failure, silent, cutOff, failed } = Object.assign(known, news);
-    const doubt = silent ? "The coordinator is not answering, so what is shown may be out of date." : cutOff || failed ? "What is shown may be out of date." : "";
-    fill(alert, ...(ledger.length ? ledger : [failure || doubt]).filter(Boolean).map(warning));
+    const { refusal, failure, silent, refused, failed } = Object.assign(known, news);
+    const doubt = silent ? "The coordinator is not answering, so what is shown may be out of date." : refused || failed ? "What is shown may be out of date." : "";
+    fill(alert, ...[refusal || failure || doubt].filter(Boolean).map(warning));
     content.classList.toggle("stale", alert.hasChildNodes());
   };
   const signOutIfRefused = (/** @type {unknown} */ error) => {
@@ -71,22 +59,22 @@ export function keepFresh(session, main, view, on) {
     } catch (error) {
       signOutIfRefused(error);
       // A coordinator that has just resumed says for a moment that it cannot reach the ledger, so it is asked twice.
-      const unsure = error instanceof Refusal && error.status === 503 && !refusedLast;
+      const unsure = isRetryLater(error) && !refusedLast;
       refusedLast = error instanceof Refusal;
       tell({ failed: true, failure: unsure ? "" : explain(error) });
       return unsure ? 1000 : Math.min(view.everyMs, 5000);
     }
   });
   void repeat(signal, async () => {
-    const late = setTimeout(tell, answerMs, { silent: true, ledger: [] });
+    const late = setTimeout(tell, answerMs, { silent: true, refusal: "" });
     try {
       const key = await /** @type {Promise<Key>} */ (session.call("console/key").finally(() => clearTimeout(late)));
       if (!signal.aborted) on.keyRead(key);
-      tell({ silent: false, cutOff: key.cut_off });
-      tell({ ledger: key.cut_off ? await ledgerFaults(session) : [] });
+      tell({ silent: false, refused: false, refusal: "" });
     } catch (error) {
       signOutIfRefused(error);
-      tell({ silent: true, ledger: [] });
+      const refused = isRetryLater(error);
+      tell({ silent: !refused, refused, refusal: refused && known.refused ? explain(error) : "" });
     }
     return pingMs;
   });

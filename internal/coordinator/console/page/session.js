@@ -17,7 +17,7 @@ export class Refusal extends Error {
 export class Session {
   #secret;
   /** @type {Key} */
-  key = { scopes: [], tenants: [], cut_off: false };
+  key = { scopes: [], tenants: [] };
   /** The key's tenant, or the one that an admin key acts for. */
   tenant = "";
 

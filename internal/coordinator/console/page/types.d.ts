@@ -10,7 +10,6 @@ export interface Key {
   scopes: string[];
   label?: string;
   tenants: string[];
-  cut_off: boolean;
 }
 
 export interface Verifier {
@@ -33,11 +32,6 @@ export interface Status {
   unsurrounded: string[];
   unanchored: string[];
   resting_on_one: string[];
-}
-
-export interface LedgerHealth {
-  down: boolean;
-  replicas: { name: string; up: boolean; problem?: string }[];
 }
 
 export type Counts = Partial<Record<string, number>>;
