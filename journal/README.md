@@ -175,6 +175,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Why the lab's proxies were late](lab-on-time.md)
 - [Purging beside archiving](purging-beside-archiving.md)
 - [An index of subjects and contexts](search-index.md)
+- [A redaction shows whose verdict it was](provable-redactions.md)
 - [Packs in slices](sliced-packs.md)
 - [Exclusion zones](exclusion-zones.md)
 - [Re-checks and impossible travel](rechecks-and-travel.md)

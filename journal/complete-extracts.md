@@ -16,7 +16,7 @@ Only the last was built.
 | **One signed manifest, which is also the search's cursor** | The operator's | A dishonest operator is caught only by the whole log |
 
 The regulator's adversary is the tenant, who makes and hands over the file. A map proves no more than a signature unless somebody reads everything, and that reader can check a manifest too.
-The manifest rests on the search, and so on what [the index](search-index.md) rests on: before that has caught up, a writer of the bucket can hide a verdict from it.
+The manifest rests on the search, and so on what [the index](search-index.md) rests on: before that has caught up, a writer of the bucket can hide a verdict from it. [That has ended](provable-redactions.md) for new packs.
 
 ## What a tenant could still do, and the answer
 

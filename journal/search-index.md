@@ -17,7 +17,7 @@ Only the last was built. The sizes are arithmetic.
 
 An earlier version of a shard has only more entries, so a replay hides nothing. The index is derived data: no snapshot names it, and packs of any release gain from it.
 Deleting it must not bring back the packs' own pages of subjects, which nothing authenticates. So once it has caught up, a pack that it lacks is read whole.
-A block that lacks the verdict which the index promises is an error, unless a removal explains it. A verdict that was made to look redacted *before* it was indexed is not noticed.
+A block that lacks the verdict which the index promises is an error, unless a removal explains it. A verdict that was made to look redacted *before* it was indexed is not noticed. [Provable redactions](provable-redactions.md) have superseded that, and the wait for it to catch up.
 
 Keys have 64 bits. I first chose 40, which is enough for lookups. But an erasure takes its subject's entries out without reading the blocks, and one in five would have taken a stranger's.
 

@@ -28,6 +28,8 @@ const (
 	kindWhole = iota
 	kindSplit
 	kindPieces
+	// kindOwned is kindWhole for a redaction, followed by its owner.
+	kindOwned
 	kinds
 )
 
@@ -48,6 +50,8 @@ var (
 type Verdict struct {
 	entry.Saved
 	Subject string
+	// owner is set if it is redacted, and its block has commitments.
+	owner *owner
 }
 
 // SubjectHash stands for its tenant and subject.
@@ -128,6 +132,10 @@ func encodeBlock(verdicts []Verdict, polite courtesy) (encoded []byte) {
 		default:
 			kind = kindWhole
 			s.out[colWhole] = codec.AppendBytes(codec.AppendBytes(append(s.out[colWhole], v.ID[:]...), v.Subject), v.Body)
+			if v.owner != nil {
+				kind = kindOwned
+				s.out[colWhole] = append(append(s.out[colWhole], v.owner.commitment[:]...), v.owner.salt[:]...)
+			}
 		}
 		s.out[colKind] = append(s.out[colKind], kind)
 	}
@@ -165,11 +173,16 @@ func (b *Block) decode(encoded []byte, polite courtesy) ([]Verdict, error) {
 		polite.before(i)
 		v := &verdicts[i]
 		v.Tenant, v.Seq, v.TimeMs = b.Tenant, last.Seq+s.in[colSeq].Uvarint(), int64(readDifference(&s.in[colTime], uint64(last.TimeMs)))
-		switch whole := &s.in[colWhole]; s.in[colKind].Below(kinds) {
-		case kindWhole:
+		switch whole, kind := &s.in[colWhole], s.in[colKind].Below(kinds); kind {
+		case kindWhole, kindOwned:
 			unchained = true
 			whole.Fill(v.ID[:])
 			v.Subject, v.Body = string(whole.Bytes()), whole.Bytes()
+			if kind == kindOwned {
+				v.owner = new(owner)
+				whole.Fill(v.owner.commitment[:])
+				whole.Fill(v.owner.salt[:])
+			}
 		case kindSplit:
 			v.Body, v.Subject = s.join()
 			v.ID, unchained = idOf(v.Body), unchained || v.Body[0] >= compactFormat
@@ -182,7 +195,7 @@ func (b *Block) decode(encoded []byte, polite courtesy) ([]Verdict, error) {
 		v.Chain = chain.Next(last.Chain, v.Seq, v.TimeMs, redaction.BodyHash(v.Body))
 		last = v
 	}
-	if parts.Close() != nil || last.Chain != b.chain || unchained && hashNames(verdicts) != b.names {
+	if parts.Close() != nil || last.Chain != b.chain || unchained && !b.hasNames(verdicts) {
 		return nil, ErrAltered
 	}
 	return verdicts, nil

@@ -128,7 +128,7 @@ type Block struct {
 	count int
 	// The chain's hashes before its first verdict and after its last. The others are computed.
 	before, chain [32]byte
-	// names is the hash of the ids and subjects, which the chain does not cover.
+	// names is the hash of the ids and subjects, which the chain does not cover. It may cover commitments too: see owner.go.
 	names [32]byte
 }
 

@@ -45,7 +45,7 @@ func recordsIn(tb testing.TB, count int, formats ...byte) (verdicts []Verdict) {
 		}
 		record.Decide(c)
 		terms := &c.Record.Challenge
-		verdicts = append(verdicts, Verdict{entry.Saved{ID: terms.ID, Tenant: terms.Tenant, TimeMs: terms.IssuedMs, Body: c.Record.Encode()}, terms.Subject})
+		verdicts = append(verdicts, Verdict{Saved: entry.Saved{ID: terms.ID, Tenant: terms.Tenant, TimeMs: terms.IssuedMs, Body: c.Record.Encode()}, Subject: terms.Subject})
 	}
 	return verdicts
 }
@@ -53,9 +53,15 @@ func recordsIn(tb testing.TB, count int, formats ...byte) (verdicts []Verdict) {
 // write numbers and chains the verdicts, and packs them.
 func write(tb testing.TB, verdicts []Verdict) ([]byte, *Info) {
 	tb.Helper()
+	return writeWith(tb, verdicts, false)
+}
+
+func writeWith(tb testing.TB, verdicts []Verdict, commitments bool) ([]byte, *Info) {
+	tb.Helper()
 	var b bytes.Buffer
 	var before [32]byte
 	w := NewWriter(WithEffort(tb.Context(), func() float64 { return 3 }), &b)
+	w.CommitToSubjects = commitments
 	for i := range verdicts {
 		v := &verdicts[i]
 		v.Seq = uint64(i + 1)

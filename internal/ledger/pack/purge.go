@@ -67,7 +67,7 @@ func (p Purge) Stale(r *Reader) (bool, error) {
 			return true, nil
 		}
 		verdicts, err := r.Read(block)
-		if err != nil && !r.notUploaded(err) || p.redactAll(verdicts) {
+		if err != nil && !r.notUploaded(err) || p.redactAll(&r.blocks[block], verdicts) {
 			return err == nil, err
 		}
 	}
@@ -112,13 +112,6 @@ func (p Purge) suspects(r *Reader) (blocks, pages []int, _ error) {
 	return slices.Sorted(maps.Keys(found)), pages, nil
 }
 
-func (p Purge) redactAll(verdicts []Verdict) (changed bool) {
-	for i := range verdicts {
-		changed = p.Redact(&verdicts[i]) || changed
-	}
-	return changed
-}
-
 // rewrite writes the pack again, without the data that is removed.
 func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
 	w := NewWriter(ctx, to)
@@ -142,7 +135,7 @@ func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
 		} else if err != nil {
 			encoded = nil
 		}
-		if p.redactAll(verdicts) {
+		if p.redactAll(&r.blocks[block], verdicts) {
 			encoded = encodeBlock(verdicts, false)
 		}
 		w.indexes.add(block, verdicts)

@@ -14,6 +14,7 @@ type Removals struct {
 	mu       sync.RWMutex
 	all      []entry.Removal    // by revision
 	erasures map[[32]byte][]int // places in all
+	madeAt   map[int64][]int    // the same, by AtMs
 	expiries map[string]entry.Removal
 }
 
@@ -30,11 +31,13 @@ func (rs *Removals) Add(list ...entry.Removal) {
 	defer rs.mu.Unlock()
 	if rs.erasures == nil {
 		rs.erasures, rs.expiries = map[[32]byte][]int{}, map[string]entry.Removal{}
+		rs.madeAt = map[int64][]int{}
 	}
 	byRev := func(a, b entry.Removal) int { return cmp.Or(cmp.Compare(a.Rev, b.Rev), cmp.Compare(a.UpTo, b.UpTo)) }
 	for _, r := range slices.SortedFunc(slices.Values(list), byRev) {
 		if !r.Expiry() {
 			rs.erasures[r.Subject] = append(rs.erasures[r.Subject], len(rs.all))
+			rs.madeAt[r.AtMs] = append(rs.madeAt[r.AtMs], len(rs.all))
 		} else if r.UpTo > rs.expiries[r.Tenant].UpTo {
 			rs.expiries[r.Tenant] = r
 		}
@@ -71,10 +74,14 @@ func (rs *Removals) Redact(v *Verdict) bool {
 	if !removed || redaction.Is(v.Body) {
 		return false
 	}
+	v.redact(&cause)
+	return true
+}
+
+func (v *Verdict) redact(cause *entry.Removal) {
 	left := redactionOf(v.Body)
 	left.AtMs, left.By = cause.AtMs, cause.By
 	v.Body, v.Subject = left.Encode(), ""
-	return true
 }
 
 // Cover reports whether a verdict is erased or expired.

@@ -32,7 +32,7 @@ func (p Purge) PurgeSlices(r *Reader) error {
 				return nil, nil
 			}
 			verdicts, err := r.decode(block, encoded, false)
-			if p.redactAll(verdicts) {
+			if p.redactAll(&r.blocks[block], verdicts) {
 				encoded = encodeBlock(verdicts, false)
 				_, err = r.decode(block, encoded, false) // It is about to replace the only copy.
 			}

@@ -13,6 +13,9 @@ import (
 
 // A Writer makes a pack. It holds a few blocks in memory, and 16 bytes for each verdict.
 type Writer struct {
+	// CommitToSubjects lets a false redaction show. It is set before the first Add.
+	CommitToSubjects bool
+
 	to io.Writer
 	pipeline
 
@@ -58,6 +61,9 @@ func (w *Writer) endBlock() {
 		var own indexes
 		err := spare.Do(w.ctx, func() {
 			names, encoded = hashNames(verdicts), encodeBlock(verdicts, polite)
+			if w.CommitToSubjects {
+				names = withCommitments(names, verdicts)
+			}
 			own.add(number, verdicts)
 		})
 		return func() error {

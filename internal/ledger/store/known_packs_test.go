@@ -9,24 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/knowntest"
-	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
-
-func TestKnownASearchNoticesAPackThatWasRedactedBeforeItWasIndexed(t *testing.T) {
-	l := newIndexed(t)
-	l.fill(2)
-	require.NoError(t, l.settle())
-	query := entry.Query{Tenant: "north", Subject: "bettor 0.", Limit: 10}
-	before, err := l.Read(query)
-	require.NoError(t, err)
-	info := l.Snapshot().Packs[0]
-	whole, err := pack.ReadObject(t.Context(), l.archive, info.Name())
-	require.NoError(t, err)
-	l.archive.Objects.Store(info.Name(), without(t, query.Subject, info, whole))
-	after, err := l.Read(query)
-	knowntest.Fails(t, "pack-altered-before-index", func(t require.TestingT) { require.True(t, err != nil || len(after.Saved) == len(before.Saved)) })
-}
 
 func TestKnownALostPackHoldsUpNoErasureOfASubjectInOtherPacks(t *testing.T) {
 	l := newIndexed(t)

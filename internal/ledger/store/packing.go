@@ -89,6 +89,7 @@ func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot) error {
 	before := snap.Verdicts
 	info, err := s.packs.Save(ctx, func(to io.Writer) (pack.Info, error) {
 		w := pack.NewWriter(ctx, to)
+		w.CommitToSubjects = pack.ProvableRedactions.On(snap.Version)
 		for _, tenant := range tenants {
 			if err := s.packTenant(ctx, snap, tenant, w, &open); err != nil {
 				return pack.Info{}, err

@@ -52,7 +52,7 @@ func newIndexed(t *testing.T) *indexed {
 	l.record = *check.Record
 	l.fixture = &fixture{t: t, Store: mustOpenSmall(t, vfs.NewMem(), l.archive)}
 	t.Cleanup(func() { l.Close() })
-	l.commit(entry.Raise{To: version.V2}.Command(1000))
+	l.commit(entry.Raise{To: version.Newest}.Command(1000))
 	return l
 }
 
@@ -314,6 +314,34 @@ func TestASearchReportsAVerdictThatWasMadeToLookRedacted(t *testing.T) {
 		_, err := l.find(l.Read, q)
 		require.ErrorIs(t, err, pack.ErrAltered)
 	}
+}
+
+func TestASearchNoticesAPackThatWasRedactedBeforeItWasIndexed(t *testing.T) {
+	t.Parallel()
+	l := newIndexed(t)
+	l.fill(2)
+	l.remove("guest 0.", len(l.wagers)) // The forger has a real erasure to point to.
+	require.NoError(t, l.settle())
+	l.requireFound()
+	info := l.Snapshot().Packs[0]
+	whole, err := pack.ReadObject(t.Context(), l.archive, info.Name())
+	require.NoError(t, err)
+	l.archive.Objects.Store(info.Name(), without(t, "bettor 0.", info, whole))
+	requireNoticed := func() {
+		for _, q := range []entry.Query{{Subject: "bettor 0."}, {Context: "wager 0."}} {
+			_, err := l.find(l.Read, q)
+			require.ErrorIs(t, err, pack.ErrUnexplained)
+		}
+	}
+	requireNoticed()
+
+	l.fill(leastIndexed)
+	require.ErrorIs(t, l.settle(), pack.ErrUnexplained, "it is not indexed")
+	requireNoticed()
+
+	l.archive.Objects.Store(info.Name(), whole)
+	require.NoError(t, l.settle())
+	l.requireFound()
 }
 
 func TestAPurgeWaitsForAMergeThatHasCopiedItsSubject(t *testing.T) {

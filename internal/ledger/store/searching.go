@@ -24,8 +24,7 @@ type searchSettings struct {
 	Secret search.Secret `json:"secret"`
 	// BegunIn is the archive and the history in which it was.
 	BegunIn string `json:"begun_in"`
-	// CaughtUp is set once it has covered the archive. No search relies on an archived pack's own
-	// pages of subjects after that, or deleting the index would let a writer of the bucket falsify one.
+	// CaughtUp is set once it has covered the archive. Only replicas of 0.7.0 go by it: until then they believe a pack's own pages of subjects.
 	CaughtUp bool `json:"caught_up,omitzero"`
 }
 
@@ -99,7 +98,7 @@ type lead struct {
 	// cover is set if blocks are all that have the key.
 	cover  search.Cover
 	blocks []int
-	// unproven means that the pack's pages of subjects must not be used.
+	// unproven means that the pack's pages of subjects must not be used, since a writer of the bucket can falsify them.
 	unproven bool
 }
 
@@ -121,8 +120,8 @@ func (r *reader) newFinder(snap *Snapshot) (f *finder, err error) {
 
 // lead is for the pack at a place in the snapshot.
 func (f *finder) lead(at int) (lead, error) {
-	if f.settings.Secret == (search.Secret{}) || at >= f.snap.Archived {
-		return lead{}, nil
+	if archived := at < f.snap.Archived; !archived || f.settings.Secret == (search.Secret{}) {
+		return lead{unproven: archived}, nil
 	}
 	for info := &f.snap.Packs[at]; ; {
 		cover, covered := f.view.Cover(info.Sum)
@@ -140,7 +139,7 @@ func (f *finder) lead(at int) (lead, error) {
 				return err
 			})
 		default:
-			return lead{unproven: f.settings.CaughtUp}, nil
+			return lead{unproven: true}, nil
 		}
 		if err != nil {
 			return lead{}, &pack.Error{Info: info, Archived: true, Err: err}
@@ -193,10 +192,16 @@ func blocksByPack(entries []search.Entry) map[uint32][]int {
 	return blocks
 }
 
-// confirm fails if a block lacks the verdict that the index says it has, and no removal explains that.
+// confirm fails a search if a block has a redaction, or lacks the verdict that the index says it has, and no removal explains that.
 // A writer of the bucket can make a verdict look redacted, which the pack's name does not show.
 func (f *finder) confirm(l *lead, block int, verdicts []pack.Verdict) error {
 	q := &f.query
+	if q.Subject+q.Context == "" {
+		return nil
+	}
+	if err := f.store.removals.Explain(verdicts); err != nil {
+		return err
+	}
 	if !l.indexed() || slices.ContainsFunc(verdicts, func(v pack.Verdict) bool {
 		if q.Subject == "" {
 			return v.Context() == q.Context || f.store.removals.Expired(pack.Span{Tenant: v.Tenant, Last: v.Seq})
