@@ -3395,6 +3395,7 @@ components:
         version: {type: string, description: 'Its release, if it is up.'}
         leader: {type: boolean}
         learner: {type: boolean, description: 'Says that it is new, and has no vote until it has copied the ledger.'}
+        suspended: {type: boolean, description: 'It fell silent, and is part of no quorum until it is heard again. A restart does not wait for it.'}
         outside: {type: boolean, description: 'It is a node of the cluster and no member of the ledger, as after a restore.'}
         unheard: {type: array, items: {type: string}, description: The working replicas that it does not hear.}
         problem: {type: string, description: Says why it does not count towards a majority.}

@@ -79,6 +79,8 @@ type ReplicaStatus struct {
 	Leader  bool   `json:"leader"`
 	// Learner says that it is new, and has no vote until it has copied the ledger.
 	Learner bool `json:"learner"`
+	// Suspended says that it fell silent, and is part of no quorum until it is heard again. A restart does not wait for it.
+	Suspended bool `json:"suspended,omitzero"`
 	// Outside says that it is a node of the cluster and no member of the ledger, as after a restore.
 	Outside bool `json:"outside,omitzero"`
 	// Unheard names the working replicas that it does not hear.

@@ -143,6 +143,9 @@ func replicaState(r api.ReplicaStatus) string {
 	if r.Leader {
 		state = cmp.Or(r.Problem, "leader")
 	}
+	if r.Suspended && !strings.HasPrefix(state, "suspended") {
+		state += "; suspended"
+	}
 	if len(r.Unheard) > 0 {
 		state += "; does not hear " + strings.Join(r.Unheard, ", ")
 	}

@@ -76,6 +76,7 @@ func (c *Client) askAll(ctx context.Context, replicas []entry.Replica, timeout t
 			m.Up = err == nil && json.Unmarshal(reply, m) == nil
 			// A vote is of no use until its holder knows of it.
 			m.Name, m.Addr, m.Learner = replica.Name, replica.Addr, replica.Learner || m.Learner
+			m.Suspended = replica.Suspended
 		})
 	}
 	asking.Wait()
@@ -103,6 +104,8 @@ func (c *Client) askAll(ctx context.Context, replicas []entry.Replica, timeout t
 			status.Leader = m.Name
 		case m.Leads && len(leaders) > 1:
 			m.Problem = fmt.Sprintf("%s each claim to lead; if that lasts, stop this one and keep its data folder", strings.Join(leaders, " and "))
+		case m.Up && m.Suspended && m.Problem == "" && len(m.Waiting) == 0:
+			m.Problem = entry.SuspendedProblem
 		case m.Up && !m.Recovering && !m.Learner && m.Problem == "" && len(leaders) == 1 && slices.Contains(behind, m.Name):
 			m.Problem = fmt.Sprintf("cut off from the leader %s, or not keeping up with it", leaders[0])
 		}

@@ -11,7 +11,7 @@ import (
 // Replica describes a member of a ledger with that leader.
 func Replica(m ledger.Member, leader string) api.ReplicaStatus {
 	status := api.ReplicaStatus{
-		Name: m.Name, Address: m.Addr, Up: m.Up, Leader: m.Name == leader, Learner: m.Learner, Problem: m.Problem,
+		Name: m.Name, Address: m.Addr, Up: m.Up, Leader: m.Name == leader, Learner: m.Learner, Suspended: m.Suspended, Problem: m.Problem,
 		Lag: m.Lag, Verdicts: m.Verdicts, DiskBytes: m.DiskBytes, ArchiveProblem: m.ArchiveProblem,
 	}
 	if m.Up {

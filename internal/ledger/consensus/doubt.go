@@ -72,8 +72,11 @@ func (n *Node) starting() (count int) {
 	if n.clusterOfRuns() == n.state.Cluster { // Every voter has run without a break since before the first entry.
 		return 0
 	}
-	runs := n.votersRuns()
+	runs, excused := n.votersRuns(), n.excused()
 	for i, name := range n.known.Voters() {
+		if slices.Contains(excused, name) {
+			continue
+		}
 		sinceFounding := clusterOf(n.foundingRuns) == n.state.Cluster && slices.Contains(n.foundingRuns, runs[i])
 		if !sinceFounding && !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
 			count++

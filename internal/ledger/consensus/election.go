@@ -71,9 +71,9 @@ func (n *Node) lease() int {
 	return min(max(n.election.longest*3/2, leastLease), mostLease) + n.roundTripTicks
 }
 
-// succession lists the voters, the leader's heirs first.
+// succession lists the active voters, the leader's heirs first.
 func (n *Node) succession() []string {
-	voters := n.membership.Voters()
+	voters := n.active()
 	slices.SortStableFunc(voters, func(a, b string) int {
 		return cmp.Compare(uint(slices.Index(n.heirs, a)), uint(slices.Index(n.heirs, b)))
 	})
@@ -124,6 +124,7 @@ func (n *Node) yield() {
 // Lost says that the connection from a peer has closed. If that was the
 // leader, it has most likely died, and there is no need to wait out its lease.
 func (n *Node) Lost(name string) {
+	n.peer(name).liveness.closed = true
 	if n.role == raft.StateFollower && n.leader == entry.RaftID(name) {
 		_ = n.raft.ForgetLeader() // never fails
 		n.peer(name).silentAt = 0
@@ -152,6 +153,7 @@ func (n *Node) tickElection() {
 			n.raiseTerm(n.state.Term + 1)
 			n.drain()
 			n.setTailAside()
+		case n.suspended(n.cfg.Name) && !n.seesQuorum(): // Raft would count its own pre-vote, and spend a term for nothing.
 		case n.growing():
 			n.commitUpTo(min(n.membershipIndex, n.durable.Index, n.last.Index))
 		default:
@@ -187,7 +189,7 @@ func (n *Node) hearVote(p *peer, m *raftpb.Message) {
 	if e.votes[p.name] != nil || !slices.Contains(n.membership.Voters(), p.name) {
 		return
 	}
-	if e.votes[p.name] = m; len(e.votes)+1 >= n.membership.Quorum() {
+	if e.votes[p.name] = m; n.makesQuorum(len(e.votes)) {
 		e.nonce, e.recounted = n.fresh(), map[string]entry.Position{}
 		n.askVoters()
 	}
@@ -212,7 +214,7 @@ func (n *Node) hearRecount(p *peer, m Message) {
 		}
 	}
 	switch {
-	case len(sure)+1 < n.membership.Quorum() || n.role != raft.StateCandidate || e.term != n.state.Term:
+	case !n.makesQuorum(len(sure)) || n.role != raft.StateCandidate || e.term != n.state.Term:
 	case !n.mayLead():
 		n.setTailAside()
 	default:
@@ -248,6 +250,7 @@ func (n *Node) tickLeader() {
 	if n.ticks-n.appliedAt >= stuckTicks+2*n.election.writeTicks {
 		n.HandOver()
 	}
+	n.tickSuspension()
 	n.promote()
 	n.tickFeeding()
 }
@@ -262,7 +265,7 @@ func (n *Node) HandOver() bool {
 	}
 	var heir, match uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id != n.id && !p.IsLearner && p.State == tracker.StateReplicate && p.Match > match {
+		if id != n.id && !p.IsLearner && !n.suspended(n.member(id).name) && p.State == tracker.StateReplicate && p.Match > match {
 			heir, match = id, p.Match
 		}
 	})
@@ -271,7 +274,7 @@ func (n *Node) HandOver() bool {
 
 // HandOverTo asks the named voter to lead, and reports whether it is far enough to be asked.
 func (n *Node) HandOverTo(name string) bool {
-	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.membership.Voters(), name) && n.keepsUp(name, 2*n.roundTripTicks) && n.transfer(entry.RaftID(name))
+	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.active(), name) && n.keepsUp(name, 2*n.roundTripTicks) && n.transfer(entry.RaftID(name))
 }
 
 func (n *Node) transfer(heir uint64) bool {

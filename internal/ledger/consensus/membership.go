@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -11,9 +13,18 @@ import (
 // keepsUpWithin is how many entries a follower may be behind and count as at the end of the log, however old they are.
 const keepsUpWithin = 64
 
+// ErrNoQuorum refuses a membership in which too many of the voters are suspended.
+var ErrNoQuorum = errors.New("too few voters would be left to make a majority")
+
 // ProposeMembership proposes the next membership, which must differ from the current one
-// in a single replica. It has no effect while another change is on its way.
+// in a single replica, or only in who is suspended. It has no effect while another change is on its way.
 func (n *Node) ProposeMembership(next entry.Membership) (entry.Position, error) {
+	if !next.CanCommit() {
+		return entry.Position{}, ErrNoQuorum
+	}
+	if len(next.Suspended()) > 0 && n.applied < n.ledFrom { // It may carry over the suspensions of an earlier history.
+		return entry.Position{}, ErrNotLeader
+	}
 	return n.propose(func() error { return n.raft.ProposeConfChange(next.Change()) })
 }
 
@@ -102,7 +113,6 @@ func (n *Node) adoptMembership(next entry.Membership) {
 			n.changeRaft(raftpb.ConfChangeRemoveNode, entry.RaftID(replica.Name))
 		}
 	}
-	n.membership = next
 }
 
 func addition(replica entry.Replica) raftpb.ConfChangeType {

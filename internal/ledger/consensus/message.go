@@ -74,6 +74,8 @@ type standing struct {
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
 	// foundingRuns are as in Node. Only an answer has them.
 	foundingRuns []uint64
+	// widening and sees are what Node.widening and Node.seen return. Only an answer has them, and none of release 0.7.0.
+	widening, sees uint64
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -95,7 +97,7 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	}
 	tail := m.raft
 	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it.
-		tail = new(raftpb.Message)
+		tail = &raftpb.Message{Index: &s.widening, RejectHint: &s.sees}
 		for _, run := range s.foundingRuns { // Release 0.6.0 ignores these.
 			tail.Entries = append(tail.Entries, &raftpb.Entry{Index: &run})
 		}
@@ -136,6 +138,7 @@ func Decode(b []byte) (Message, error) {
 	if m.kind == kindAsk || m.kind == kindAnswer {
 		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
 		m.standing.durableSum = m.raft.GetCommit()
+		m.standing.widening, m.standing.sees = m.raft.GetIndex(), m.raft.GetRejectHint()
 		for _, e := range m.raft.GetEntries() {
 			m.standing.foundingRuns = append(m.standing.foundingRuns, e.GetIndex())
 		}

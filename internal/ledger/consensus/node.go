@@ -97,9 +97,14 @@ type Config struct {
 	Congested func(peer string) bool
 	// Enrolled, if set, names the coordinators in the applied catalog.
 	Enrolled func() ([]string, error)
+	// Suspending, if set, reports whether the log's cluster version lets a leader suspend voters.
+	Suspending func() bool
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
+
+	// hasten halves the silence that suspends a voter so many times, for the simulation.
+	hasten int
 
 	// skipCrossingCheck is for the simulation, like those below.
 	skipCrossingCheck bool
@@ -126,10 +131,11 @@ type Node struct {
 	ledFrom uint64 // the index of its first entry as leader
 	ledAt   int    // the tick at which it became the leader
 
-	membership      entry.Membership // as of the entries handed out to apply
-	known           entry.View       // the newest heard of
-	saved           entry.View       // as last handed out to write
-	membershipIndex uint64           // of the last entry that proposed one
+	membership      entry.Membership   // as of the entries handed out to apply
+	known           entry.View         // the newest heard of
+	saved           entry.View         // as last handed out to write
+	membershipIndex uint64             // of the last entry that proposed one
+	pending         []entry.Membership // that the rest of the log makes, in order
 	peers           map[uint64]*peer
 	generations     entry.Generations
 	mustKnow        entry.Generations // see requireGenerations
@@ -285,7 +291,7 @@ func (n *Node) propose(to func() error) (entry.Position, error) {
 func (n *Node) Read(context []byte) error {
 	// Raft holds a read until the leader has committed in its own term, but not a
 	// sole voter's. After a start its commit index is behind what it has returned.
-	if n.role != raft.StateLeader || len(n.membership.Voters()) == 1 && n.commit < n.ledFrom {
+	if n.role != raft.StateLeader || len(n.membership.Voters()) == 1 && n.commit < n.ledFrom || n.suspended(n.cfg.Name) {
 		return ErrNotLeader
 	}
 	n.raft.ReadIndex(context)

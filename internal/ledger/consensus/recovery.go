@@ -29,6 +29,8 @@ const (
 type recovery struct {
 	nonce   uint64 // of the open round, or 0
 	answers map[string]standing
+	// view is the newest that was known when the round began.
+	view entry.View
 	// earlier has the answers to the round's previous asking, from the peers that are still in the same run.
 	earlier map[string]standing
 	closed  int // the tick at which the last round closed
@@ -47,7 +49,7 @@ type recovery struct {
 
 func (n *Node) beginRound() {
 	n.recovery.nonce, n.recovery.answers = n.fresh(), map[string]standing{}
-	n.recovery.earlier = nil
+	n.recovery.view, n.recovery.earlier = n.known, nil
 }
 
 func (r *recovery) endRound() {
@@ -63,7 +65,7 @@ func (r *recovery) endRound() {
 func (n *Node) mustAskAgain(voters []string) bool {
 	return len(voters) >= 5 && slices.ContainsFunc(voters, func(name string) bool {
 		_, answered := n.recovery.earlier[name]
-		return !answered && name != n.cfg.Name
+		return !answered && name != n.cfg.Name && !slices.Contains(n.excused(), name)
 	})
 }
 
@@ -131,6 +133,9 @@ func (n *Node) Waiting() []string {
 			}
 		}
 	}
+	if n.recovery.settled && n.recovery.nonce == 0 {
+		return n.irreplaceable()
+	}
 	return n.awaited(standing.counts)
 }
 
@@ -142,9 +147,10 @@ func (n *Node) awaited(counts func(standing) bool) []string {
 	if n.recovery.nonce == 0 {
 		return nil
 	}
+	excused := n.excused()
 	return slices.DeleteFunc(n.logHolders(), func(name string) bool {
 		a, answered := n.recovery.answers[name]
-		return answered && counts(a) || name == n.cfg.Name
+		return answered && counts(a) || name == n.cfg.Name || slices.Contains(excused, name)
 	})
 }
 
@@ -211,6 +217,9 @@ func (n *Node) closeRound() {
 	switch {
 	case n.forcedSince(n.state.Term) && !n.forcedSince(term):
 		n.withdrawTo(term)
+	case n.askedTooEarly():
+		n.beginRound()
+		n.tellAll(Message{kind: kindAsk, nonce: r.nonce})
 	case leader.leader && leader.term == term && trusted >= n.known.Quorum():
 		// A majority without this replica knows of no later term, and the leader,
 		// who has every committed entry, has stopped counting its earlier runs.

@@ -39,6 +39,7 @@ type peer struct {
 	unanswered []uint64
 	pace       pace
 	route      route
+	liveness   liveness
 }
 
 func (n *Node) peer(name string) *peer {
@@ -78,6 +79,7 @@ func (n *Node) Receive(from string, m Message) {
 	case m.kind == kindAnswer:
 		n.meet(p, m)
 		p.got, p.whole, p.conflicts = m.token, !m.standing.lost() && !m.standing.damaged, false
+		n.noteWork(p, m)
 		n.hearStanding(p, m)
 		n.hearCanvass(p, m)
 		n.hearRecount(p, m)
@@ -164,6 +166,9 @@ func (n *Node) inSession(p *peer, m Message) bool {
 
 func (n *Node) receiveRaft(p *peer, m Message) {
 	if !n.inSession(p, m) || m.raft.GetFrom() != entry.RaftID(p.name) || m.raft.GetTo() != n.id {
+		return
+	}
+	if addsToQuorum(m.raft) && n.suspended(p.name) {
 		return
 	}
 	switch m.raft.GetType() {
@@ -260,6 +265,7 @@ func (n *Node) tell(p *peer, m Message) {
 	m.standing.follows = m.kind == kindAnswer && n.leader != raft.None
 	if m.kind == kindAnswer {
 		m.standing.foundingRuns = n.foundingRuns
+		m.standing.widening, m.standing.sees = n.widening(), n.seen()
 	}
 	n.send(p, m)
 }

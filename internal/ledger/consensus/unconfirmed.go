@@ -110,7 +110,7 @@ func (n *Node) commitHeld(answers map[string]standing) {
 
 // heldByMajority returns the last entry that commitHeld would commit, or 0.
 func (n *Node) heldByMajority(answers map[string]standing) uint64 {
-	term, voters := n.state.Term, n.membership.Voters()
+	term, voters := n.state.Term, n.active()
 	if n.last.Term != term || n.membershipIndex > n.applied || n.known.After(entry.View{History: entry.HistoryOf(term), Membership: n.membership}) {
 		return 0
 	}

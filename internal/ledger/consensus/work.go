@@ -82,6 +82,7 @@ func (n *Node) respond(m *raftpb.Message) {
 	switch {
 	case m.GetTo() != n.id:
 		n.sendRaft(m)
+	case m.GetType() == raftpb.MsgAppResp && n.suspended(n.cfg.Name):
 	case m.GetType() == raftpb.MsgAppResp:
 		n.acknowledge(m)
 	default:
@@ -149,6 +150,7 @@ func (n *Node) push(w Write) {
 
 func (n *Node) noteAppended(entries []*raftpb.Entry) {
 	for _, e := range entries {
+		n.notePending(e)
 		if n.last = (entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}); e.GetType() == raftpb.EntryConfChange {
 			n.membershipIndex = e.GetIndex()
 		}
@@ -184,9 +186,12 @@ func (n *Node) write(m *raftpb.Message) {
 
 func (n *Node) apply(m *raftpb.Message) {
 	for _, e := range m.GetEntries() {
-		if next := n.membership.After(e); next.Version != n.membership.Version {
+		next := n.membership.After(e)
+		if next.Version != n.membership.Version {
 			n.adoptMembership(next)
 		}
+		n.membership = next
+		n.dropApplied()
 		n.noteApplied(e.GetTerm())
 		n.noteCommand(e)
 		n.progress.applied = later(n.progress.applied, entry.Position{Term: e.GetTerm(), Index: e.GetIndex()})

@@ -23,6 +23,26 @@ func (p Position) Behind(q Position) bool {
 type Replica struct {
 	Name, Addr string
 	Learner    bool
+	// Suspended is set on a voter that fell silent. It counts in the size of a quorum, and is part of none.
+	Suspended bool
+}
+
+// A replica's role, as it is encoded. Before cluster version 4 none is suspended.
+const (
+	roleVoter byte = iota
+	roleLearner
+	roleSuspended
+	roles
+)
+
+func (s Replica) role() byte {
+	switch {
+	case s.Learner:
+		return roleLearner
+	case s.Suspended:
+		return roleSuspended
+	}
+	return roleVoter
 }
 
 // RaftID returns the number by which Raft knows the named replica. It avoids
@@ -56,7 +76,7 @@ func (membership Membership) Replica(name string) (Replica, bool) {
 	return membership.Replicas[i], true
 }
 
-// Voters names the replicas that have a vote.
+// Voters names the replicas that are not learners, suspended or not.
 func (membership Membership) Voters() []string {
 	var names []string
 	for _, s := range membership.Replicas {
@@ -87,14 +107,15 @@ func (membership Membership) With(replica Replica) Membership {
 func (membership Membership) Append(b []byte) []byte {
 	b = codec.AppendUvarints(b, membership.Version, membership.At.Term, membership.At.Index)
 	return codec.AppendList(b, membership.Replicas, func(b []byte, s Replica) []byte {
-		return codec.AppendBool(codec.AppendBytes(codec.AppendBytes(b, s.Name), s.Addr), s.Learner)
+		return append(codec.AppendBytes(codec.AppendBytes(b, s.Name), s.Addr), s.role())
 	})
 }
 
 // ReadMembership reads what Append wrote.
 func ReadMembership(r *codec.Reader) Membership {
 	return Membership{Version: r.Uvarint(), At: Position{r.Uvarint(), r.Uvarint()}, Replicas: codec.List(r, func() Replica {
-		return Replica{Name: string(r.Bytes()), Addr: string(r.Bytes()), Learner: r.Bool()}
+		name, addr, role := string(r.Bytes()), string(r.Bytes()), byte(r.Below(int(roles)))
+		return Replica{Name: name, Addr: addr, Learner: role == roleLearner, Suspended: role == roleSuspended}
 	})}
 }
 
@@ -111,8 +132,11 @@ func (membership Membership) Entry(term, index uint64) *raftpb.Entry {
 }
 
 // After returns the membership once e is applied. A change that was made from
-// another membership than this one has no effect.
+// another membership than this one has no effect. Suspensions end with their history.
 func (membership Membership) After(e *raftpb.Entry) Membership {
+	if HistoryOf(e.GetTerm()) != membership.At.History() && len(membership.Suspended()) > 0 {
+		membership.Replicas = membership.marked(membership.Voters(), false)
+	}
 	if e.GetType() != raftpb.EntryConfChange {
 		return membership
 	}
@@ -122,7 +146,7 @@ func (membership Membership) After(e *raftpb.Entry) Membership {
 	}
 	r := codec.NewReader(change.GetContext())
 	next := ReadMembership(&r)
-	if r.Close() != nil || next.Version != membership.Version+1 || len(next.Voters()) == 0 {
+	if r.Close() != nil || next.Version != membership.Version+1 || !next.CanCommit() {
 		return membership
 	}
 	next.At = Position{e.GetTerm(), e.GetIndex()}

@@ -165,6 +165,8 @@ type Member struct {
 	Addr string `json:"addr"`
 	// Learner is set while a new replica is copying and has no vote.
 	Learner bool `json:"learner,omitempty"`
+	// Suspended is set from when a voter falls silent until the leader has reinstated it. It is part of no quorum.
+	Suspended bool `json:"suspended,omitzero"`
 	// Up says that the replica answered. The fields below are its own account.
 	Up bool `json:"up"`
 	// Release is its program's, and Supports the newest cluster version of that. 0.5.1 says neither.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"net"
+	"strings"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
@@ -23,7 +24,7 @@ func (e *engine) addMember(_ *call, request []byte) ([]byte, error) {
 		case !isMember && len(membership.Replicas) >= entry.MaxReplicas:
 			return membership, fmt.Errorf("%w: a ledger has at most %d replicas", entry.ErrInvalid, entry.MaxReplicas)
 		}
-		return membership.With(entry.Replica{Name: name, Addr: addr, Learner: old.Learner || !isMember}), nil
+		return membership.With(entry.Replica{Name: name, Addr: addr, Learner: old.Learner || !isMember, Suspended: old.Suspended}), nil
 	})
 }
 
@@ -36,6 +37,9 @@ func (e *engine) removeMember(_ *call, request []byte) ([]byte, error) {
 			return membership, nil
 		case len(next.Voters()) == 0:
 			return membership, fmt.Errorf("%w: %s is the last voter", entry.ErrInvalid, name)
+		case !next.CanCommit():
+			return membership, fmt.Errorf("%w: without %s too few replicas would be left to make a majority: first remove or start %s",
+				entry.ErrInvalid, name, strings.Join(next.Suspended(), " or "))
 		case name == e.cfg.Identity.Name:
 			e.post(func() { e.node.HandOver() })
 			return membership, elsewhere(consensus.ErrNotLeader)

@@ -52,6 +52,9 @@ func newMetrics(r *Replica) *metrics {
 		}
 		return float64(view.Quorum())
 	})
+	gauge("suspended_replicas", "Replicas that fell silent, and are part of no quorum until they are heard again.", func() float64 {
+		return float64(len(r.currentStatus().View.Suspended()))
+	})
 	gauge("term", "Elections since the founding, or the last restore or force.", func() float64 { return float64(entry.Elections(r.currentStatus().Term)) })
 	gauge("applied_index", "The last applied entry of the log.", func() float64 { return float64(r.member().Applied) })
 	gauge("verdicts", "Verdicts stored.", func() float64 { return float64(r.member().Verdicts) })

@@ -282,7 +282,7 @@ func (r *Replica) member() entry.Member {
 		Release: version.String(), Supports: version.Newest, HalfForced: status.Stop == consensus.HalfForced,
 	}
 	replica, _ := status.View.Replica(m.Name)
-	m.Learner = replica.Learner
+	m.Learner, m.Suspended = replica.Learner, replica.Suspended
 	m.StandsBy = r.standsBy()
 	var hangs bool
 	problem := r.use(func(e *engine) {
@@ -343,6 +343,8 @@ func (r *Replica) Ready() error {
 		return errors.New("not a member of the ledger")
 	case status.Recovering:
 		return errors.New("catching up")
+	case status.View.Suspends(r.cfg.Identity.Name):
+		return errors.New(entry.SuspendedProblem)
 	case !status.Led:
 		return errors.New("the ledger has no leader")
 	}
@@ -363,6 +365,7 @@ func (r *Replica) Addr() net.Addr { return r.listener.Addr() }
 
 // Close stops the replica. A leader first hands over to another.
 func (r *Replica) Close() error {
+	r.awaitSuspensions()
 	var handing bool
 	_ = r.use(func(e *engine) { handing, _ = ask(e, e.node.HandOver) }) // with no engine it does not lead
 	for timeout := time.After(handOverTimeout); handing; {

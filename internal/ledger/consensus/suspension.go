@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// A start must hear from every voter that can have made a quorum with its earlier runs, so one dead voter would make it wait
+// for ever. The leader therefore records in the membership that a silent voter is suspended, and reinstates it once it is heard.
+// A suspended voter still counts in the size of a quorum, and is never part of one. The voters that are left are active.
+//
+// The rules:
+//
+//  1. A quorum is a majority of all the voters, so any two still overlap. At least that many stay active.
+//  2. A replica stops counting a voter's votes and acknowledgements, even its own, as soon as the suspension is in its log.
+//     It counts them again only once it has applied the reinstatement.
+//  3. A round of recovery does without the suspended voters of a committed view, if it knew that view before it asked,
+//     and no answer shows a later change of members other than a further suspension.
+//  4. A suspension ends with its history, so that a force can go on with any majority.
+//
+// Why rule 3 is safe. Let C be that view. Whoever has committed C or anything after it, or has won an election since, had C in its
+// log. So by rule 2 it used a quorum of C's active voters, unless it had applied a later change, and the first such change was itself
+// committed by one of those quorums. Only a minority of the disks are old or empty, so each such quorum has a voter that forgot
+// nothing, and the round hears it. Its answer covers the term and the entry, or else shows the change.
+//
+// The price is that a suspended voter cannot stand in for an active one that fails before it has been reinstated. If it could, an
+// old disk and the failed voter would later look just like a ledger that had lost power.
+
+const (
+	// A voter is suspended once no replica has seen it work for silenceTicks, or for deathTicks if it has closed its connection.
+	silenceTicks, deathTicks = 160, 8
+	// A replica tells the others that a voter works for vouchTicks after it has seen so.
+	vouchTicks = 3 * greetTicks
+)
+
+// liveness is what a replica knows of whether a peer works. It decides when to suspend, and nothing that is saved depends on it.
+type liveness struct {
+	// seenAt is the tick of the last answer that showed it at work, and vouchedAt the last at which another replica said so. Tick 0 is never.
+	seenAt, vouchedAt int
+	// closed says that it has closed its connection since.
+	closed bool
+	// durable is the end of its written log, by its last answer.
+	durable entry.Position
+}
+
+// suspended reports whether this replica must not count the named voter. That is rules 2 and 4.
+func (n *Node) suspended(name string) bool {
+	suspends := func(membership entry.Membership) bool {
+		return membership.Suspends(name) && membership.At.History() == entry.HistoryOf(n.state.Term)
+	}
+	return suspends(n.membership) || slices.ContainsFunc(n.pending, suspends)
+}
+
+// active names the voters that this replica counts.
+func (n *Node) active() []string { return slices.DeleteFunc(n.membership.Voters(), n.suspended) }
+
+// makesQuorum reports whether so many other active voters are a quorum, with this replica if it counts.
+func (n *Node) makesQuorum(others int) bool {
+	if !n.suspended(n.cfg.Name) {
+		others++
+	}
+	return others >= n.membership.Quorum()
+}
+
+// addsToQuorum reports whether Raft would count a message toward a commit, an election, a read or a leader's lease.
+func addsToQuorum(m *raftpb.Message) bool { return raft.IsResponseMsg(m.GetType()) }
+
+// notePending follows the changes of members in the part of the log that is not applied. The entry replaces any from its index on.
+func (n *Node) notePending(e *raftpb.Entry) {
+	n.pending = slices.DeleteFunc(n.pending, func(m entry.Membership) bool { return m.At.Index >= e.GetIndex() })
+	latest := n.membership
+	if len(n.pending) > 0 {
+		latest = n.pending[len(n.pending)-1]
+	}
+	if next := latest.After(e); next.Version != latest.Version {
+		n.pending = append(n.pending, next)
+	}
+}
+
+// dropApplied follows a new membership.
+func (n *Node) dropApplied() {
+	n.pending = slices.DeleteFunc(n.pending, func(m entry.Membership) bool { return m.Version <= n.membership.Version })
+}
+
+// widening returns the version of the last change in the log that is not applied and does more than suspend, or 0.
+func (n *Node) widening() (version uint64) {
+	before := n.membership
+	for _, next := range n.pending {
+		if !next.OnlySuspends(before) {
+			version = next.Version
+		}
+		before = next
+	}
+	return version
+}
+
+// excused names the voters that the open round need not hear. That is rule 3.
+func (n *Node) excused() []string {
+	outruns := func(a standing) bool { return a.widening > n.known.Version || n.forcedSince(a.term) }
+	if outruns(standing{widening: n.widening(), term: n.state.Term}) {
+		return nil
+	}
+	for _, a := range n.recovery.answers {
+		if outruns(a) {
+			return nil
+		}
+	}
+	return n.known.Suspended()
+}
+
+// askedTooEarly reports whether the open round's answers may be from before a suspension was committed.
+func (n *Node) askedTooEarly() bool {
+	return len(n.known.Suspended()) > 0 && !n.known.Same(n.recovery.view)
+}
+
+// noteWork takes a peer's answer. One whose log is damaged, or whose disk finishes none of its writes, is as good as silent.
+func (n *Node) noteWork(p *peer, m Message) {
+	a := m.standing
+	if writes := a.durable == a.last || a.durable != p.liveness.durable; writes && !a.damaged {
+		p.liveness.seenAt, p.liveness.closed = n.ticks, false
+	}
+	p.liveness.durable = a.durable
+	for i, replica := range m.view.Replicas {
+		if a.sees>>i&1 == 1 && !n.suspended(p.name) {
+			n.peer(replica.Name).liveness.vouchedAt = n.ticks
+		}
+	}
+}
+
+// sees reports whether this replica has just seen the named one work.
+func (n *Node) sees(name string) bool {
+	l := n.peer(name).liveness
+	return l.seenAt > 0 && n.ticks-l.seenAt < vouchTicks && !l.closed
+}
+
+// seen has a bit for each replica of the known view that this one sees.
+func (n *Node) seen() (bits uint64) {
+	for i, replica := range n.known.Replicas {
+		if n.sees(replica.Name) {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// silence counts the ticks since any replica saw the named one work. A voter that only the leader cannot reach keeps its vote,
+// since the next leader may need it.
+func (n *Node) silence(name string) int {
+	if name == n.cfg.Name {
+		return 0
+	}
+	l := n.peer(name).liveness
+	return n.ticks - max(l.seenAt, l.vouchedAt)
+}
+
+func (n *Node) isGone(name string) bool {
+	if n.peer(name).liveness.closed && n.silence(name) >= deathTicks+n.roundTripTicks+n.peer(name).graceTicks {
+		return true
+	}
+	return n.silence(name) >= silenceTicks>>n.cfg.hasten
+}
+
+func (n *Node) isBack(name string) bool {
+	return n.silence(name) < min(greetTicks, n.ticks) && !n.isGone(name)
+}
+
+// seesQuorum reports whether the active voters that work could commit or elect.
+func (n *Node) seesQuorum() bool {
+	unseen := func(name string) bool { return !n.sees(name) }
+	return n.makesQuorum(len(slices.DeleteFunc(n.active(), unseen)))
+}
+
+// tickSuspension has the leader reinstate the voters that are back, or else suspend those that are gone.
+func (n *Node) tickSuspension() {
+	if n.suspended(n.cfg.Name) && n.ticks-n.ledAt > 2*quorumTicks+n.votingDelay() {
+		n.raiseTerm(n.state.Term + 1) // Raft counts the leader itself when it checks for a majority.
+		return
+	}
+	if !n.suspends() || n.applied < max(n.ledFrom, n.membershipIndex) {
+		return
+	}
+	back := slices.DeleteFunc(n.membership.Suspended(), func(name string) bool { return !n.isBack(name) })
+	gone := slices.DeleteFunc(n.active(), func(name string) bool { return !n.isGone(name) })
+	switch {
+	case len(back)+len(gone) == 0:
+	case !n.seesQuorum(): // The change would not commit, and would bind this replica meanwhile.
+	case len(back) > 0:
+		_, _ = n.ProposeMembership(n.membership.Reinstate(back)) // tried again on the next tick
+	default:
+		_, _ = n.ProposeMembership(n.membership.Suspend(gone))
+	}
+}
+
+func (n *Node) suspends() bool { return n.cfg.Suspending != nil && n.cfg.Suspending() }
+
+// SuspensionDue reports whether a voter has fallen silent, and the leader will suspend it if that lasts.
+// A replica that stopped now might then wait for that voter at its next start.
+func (n *Node) SuspensionDue() bool {
+	failing := func(name string) bool {
+		return !n.membership.Suspends(name) && (n.silence(name) >= vouchTicks || n.peer(name).liveness.closed)
+	}
+	return n.suspends() && n.leader != raft.None && n.seesQuorum() && slices.ContainsFunc(n.membership.Voters(), failing)
+}
+
+// irreplaceable names the silent active voters, if there is no leader because only suspended ones could make up a majority.
+func (n *Node) irreplaceable() []string {
+	present := func(name string) bool { return name == n.cfg.Name || n.ticks-n.peer(name).liveness.seenAt < heardTicks }
+	absent := slices.DeleteFunc(n.membership.Voters(), present)
+	absentActive := slices.DeleteFunc(n.active(), present)
+	quorum := n.membership.Quorum()
+	if n.leader != raft.None || len(n.membership.Voters())-len(absent) < quorum || len(n.active())-len(absentActive) >= quorum {
+		return nil
+	}
+	return absentActive
+}
