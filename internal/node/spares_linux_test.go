@@ -42,7 +42,7 @@ func (s *spared) awaitMembers(wanted func(voters, learners []string) bool) {
 		for _, m := range status.Members {
 			if m.Learner {
 				learners = append(learners, m.Name)
-			} else {
+			} else if !m.Suspended {
 				voters = append(voters, m.Name)
 			}
 		}
@@ -87,7 +87,7 @@ func TestASpareMakesNothingWorse(t *testing.T) {
 		s.run("l3")
 		returned := time.Now()
 		s.awaitMembers(func(voters, _ []string) bool { return slices.Contains(voters, "l3") })
-		require.Less(t, time.Since(returned), admin.DeadAfter, "it must not wait for the spare to be given up")
+		require.Less(t, time.Since(returned), 2*time.Second, "it is let back at once")
 		s.awaitOnly("l1", "l2", "l3")
 	})
 }

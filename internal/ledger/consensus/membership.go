@@ -36,7 +36,7 @@ func (n *Node) growing() bool {
 
 // promote gives a vote to a learner that has caught up.
 func (n *Node) promote() {
-	if n.ticks%quorumTicks != 0 {
+	if n.ticks%quorumTicks != 0 || n.HoldsPromotion() {
 		return
 	}
 	for _, replica := range n.membership.Replicas {
@@ -46,6 +46,14 @@ func (n *Node) promote() {
 			return
 		}
 	}
+}
+
+// HoldsPromotion reports whether the only learner must wait until a voter that is gone has returned or been removed.
+// Its vote would raise the quorum, so the ledger could do without no more replicas than now, and would need one more.
+func (n *Node) HoldsPromotion() bool {
+	voters := n.membership.Voters()
+	gone := func(name string) bool { return n.suspended(name) || n.isGone(name) }
+	return len(n.membership.Replicas) == len(voters)+1 && len(voters)%2 == 1 && slices.ContainsFunc(voters, gone)
 }
 
 // keepsUp reports whether the leader sees the named replica at the end of the log. A far one is many entries

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -285,4 +286,23 @@ func TestTheLeadIsNotHandedToASuspendedVoter(t *testing.T) {
 	s.kill(m[2])
 	s.run(20)
 	require.False(t, m[0].node.HandOverTo(m[2].name))
+}
+
+func TestALearnerWhoseVoteWouldRaiseTheQuorumWaitsForADeadVotersRemoval(t *testing.T) {
+	for _, rules := range []Config{{}, suspending} {
+		s := newSim(1, 3, 1, rules)
+		require.True(t, s.serves(200))
+		leader, dead := s.leader(), s.machine("c")
+		if dead == leader {
+			dead = s.machine("b")
+		}
+		s.kill(dead)
+		s.run(20)
+		s.change(t, leader, leader.node.membership.With(entry.Replica{Name: "d", Learner: true}))
+		s.run(200)
+		require.NotContains(t, s.membership.Voters(), "d")
+		require.True(t, s.machine("d").node.HoldsPromotion())
+		s.change(t, leader, leader.node.membership.Without(dead.name))
+		require.True(t, s.until(100, func() bool { return slices.Contains(s.membership.Voters(), "d") }))
+	}
 }

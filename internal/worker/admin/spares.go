@@ -32,9 +32,10 @@ var replacements = catalog.NewKind[replacement]("replacement").Unlisted()
 
 // spares puts a spare in the place of a dead replica of its zone. Every coordinator takes these steps, and each is safe to repeat.
 //
-//  1. The dead replica leaves the membership. If it stayed, the spare's vote would raise the quorum, and the spare's death stop the ledger.
-//  2. The spare copies the ledger as a learner, and the leader gives it a vote. If it dies first, another spare is called on.
-//     If the replica returns meanwhile, it votes again for as long as it runs.
+//  1. The spare copies the ledger as a learner. If it dies, another spare is called on. The ledger itself has suspended
+//     the dead replica, and reinstates it if it returns.
+//  2. The dead replica leaves the membership, and only then does the leader give the spare a vote. Otherwise that vote
+//     would raise the quorum, and the spare's death stop the ledger.
 //  3. The dead replica is revoked.
 type spares struct {
 	service
@@ -112,6 +113,9 @@ func (s *spares) isDead(name string) bool {
 
 func works(m ledger.Member) bool { return m.Up && !m.Learner && !m.Recovering && m.Problem == "" }
 
+// hasCopied reports whether a learner has all that the ledger had when it was added.
+func hasCopied(m ledger.Member) bool { return m.Up && m.Led && !m.Recovering && m.Problem == "" }
+
 func memberOf(status ledger.Status, name string) (ledger.Member, bool) {
 	if i := slices.IndexFunc(status.Members, func(m ledger.Member) bool { return m.Name == name }); i >= 0 {
 		return status.Members[i], true
@@ -186,11 +190,11 @@ func (s *spares) carryOn(ctx context.Context, snapshot *catalog.Snapshot, status
 		return s.setMember(ctx, spare.Spec, false)
 	case works(old) && !called:
 		return s.callOff(ctx, r)
-	case deadEnrolled && lapsed && !old.Learner:
+	case deadEnrolled && lapsed && !old.Learner && hasCopied(successor):
 		return s.setMember(ctx, dead.Spec, false)
 	case !called:
 		return s.setMember(ctx, spare.Spec, true)
-	case mayReturn && !stillMember && s.Replicas.Reaches(r.Dead): // The copy may take hours, and its vote is of use meanwhile.
+	case mayReturn && !stillMember && s.Replicas.Reaches(r.Dead): // The spare has failed just short of its vote.
 		return s.setMember(ctx, dead.Spec, true)
 	case !s.isDead(r.Spare):
 		return nil
