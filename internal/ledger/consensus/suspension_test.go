@@ -232,9 +232,12 @@ func TestASuspendedLeaderDoesNotCountItsOwnLog(t *testing.T) {
 }
 
 func TestAnswersFromBeforeASuspensionDoNotExcuseAVoter(t *testing.T) {
-	s, m := withSuspended(t, 3, 1)
+	s, m := serving(t, 3, suspending)
+	old, view := m[1].disk.clone(), m[1].view
+	s.kill(m[2])
+	s.run(20)
 	s.crash(m[1])
-	m[1].view, m[1].disk = entry.View{}, &disk{}
+	m[1].disk, m[1].view, m[1].forgetful = old, view, true
 	s.start(m[1])
 	first := m[1].node.recovery.nonce
 	s.blocked = func(_, _ string, message Message) bool {
