@@ -198,7 +198,9 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 // refounded reports whether an announcement is from a ledger that began empty in place of the one in
 // use, and so would number verdicts from 1 again. A restored one is never in its first membership.
 func (c *Client) refounded(b *rpc.Announcement) bool {
-	return b.View.Version == 1 && c.cluster != 0 && b.Cluster != 0 && b.Cluster != c.cluster
+	// A suspension makes a new membership with no operator. Release 0.1.0 wrote history 0, even in a restore.
+	founded := b.View.History != 0 && b.View.History.Floor() == 0 && c.view.History.Floor() == 0
+	return (b.View.Version == 1 || founded) && c.cluster != 0 && b.Cluster != 0 && b.Cluster != c.cluster
 }
 
 func (s *server) leads() bool { return s != nil && s.announcement != nil && s.announcement.Leader }

@@ -95,6 +95,25 @@ func testClientShunsALedgerThatWasFoundedAgain(t *testing.T) {
 	requireNoVerdict(t, cluster.Client(), p)
 }
 
+func TestClientShunsALedgerThatWasFoundedAgainAndHasSuspendedAReplica(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		cluster.Founding.Store(true)
+		for _, n := range cluster.Nodes {
+			n.Kill()
+			n.Credentials = vfs.NewCrashableMem()
+		}
+		wipeAndStart(cluster.Nodes...)
+		for _, n := range cluster.Nodes {
+			cluster.Await(n.Ready)
+		}
+		cluster.Nodes[2].Kill()
+		time.Sleep(time.Second)
+		status, _ := cluster.Client().Status(within(t, 5*time.Second))
+		require.Empty(t, status.Leader)
+	})
+}
+
 func TestBackupFromADeposedLeaderIsNotComplete(t *testing.T) {
 	simtest.Test(t, testBackupFromADeposedLeaderIsNotComplete)
 }

@@ -218,6 +218,7 @@ func TestAForceIsToldWhatTheBackupHas(t *testing.T) {
 			time.Sleep(mostLost)
 			leader, followers := s.Roles()
 			followers[1].Kill()
+			time.Sleep(mostLost) // Its suspension would be one more entry that only the backup has.
 			putBack := copyMachines(followers[0])
 			last := s.save("bob")
 			if survivorHasIt { // It has yet to write that the verdict is committed.

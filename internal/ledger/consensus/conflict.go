@@ -126,7 +126,9 @@ func (n *Node) refuse(p *peer, m Message) {
 	ours := entry.View{History: n.fingerprint(n.final()).History(), Membership: n.membership}
 	// The peer's word may be old. A start can apply less than an earlier run did, and a force can commit before this replica hears of that.
 	replaced := n.known.History.Replaces(m.view.History) || n.durable.History().Replaces(m.view.History)
-	if m.view.After(ours) && !replaced && (m.standing.leader || n.alone(n.membership)) {
+	// Suspensions say nothing of which log is the ledger's: old disks that have gone on by themselves make them too.
+	overtaken := m.view.After(ours) && (m.view.History != ours.History || m.view.Digest() != ours.Digest())
+	if overtaken && !replaced && (m.standing.leader || n.alone(n.membership)) {
 		n.diverge()
 	}
 }

@@ -113,7 +113,7 @@ func (n *Node) checkSurvivors(with []string, best entry.Position) error {
 	case len(unannounced) > 0:
 		return fmt.Errorf("it no longer hears %s: mend that link, or stop that replica to go on without it", strings.Join(unannounced, ", "))
 	// A ledger that has only been founded can be founded again, and replicas in a force's term would never join that.
-	case best.Behind(n.known.At) || !n.pastFounding():
+	case best.Behind(n.known.At) && !n.hasKnownMembers(best) || !n.pastFounding():
 		return errOldData
 	}
 	return nil

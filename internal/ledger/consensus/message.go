@@ -74,8 +74,9 @@ type standing struct {
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
 	// foundingRuns are as in Node. Only an answer has them.
 	foundingRuns []uint64
-	// widening and sees are what Node.widening and Node.seen return. Only an answer has them, and none of release 0.7.0.
-	widening, sees uint64
+	// widening and sees are what Node.widening and Node.seen return, and members is the digest of its applied membership.
+	// Only an answer has them, and none of release 0.7.0.
+	widening, sees, members uint64
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -97,7 +98,7 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	}
 	tail := m.raft
 	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it.
-		tail = &raftpb.Message{Index: &s.widening, RejectHint: &s.sees}
+		tail = &raftpb.Message{Index: &s.widening, RejectHint: &s.sees, Vote: &s.members}
 		for _, run := range s.foundingRuns { // Release 0.6.0 ignores these.
 			tail.Entries = append(tail.Entries, &raftpb.Entry{Index: &run})
 		}
@@ -139,6 +140,7 @@ func Decode(b []byte) (Message, error) {
 		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
 		m.standing.durableSum = m.raft.GetCommit()
 		m.standing.widening, m.standing.sees = m.raft.GetIndex(), m.raft.GetRejectHint()
+		m.standing.members = m.raft.GetVote()
 		for _, e := range m.raft.GetEntries() {
 			m.standing.foundingRuns = append(m.standing.foundingRuns, e.GetIndex())
 		}

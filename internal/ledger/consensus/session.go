@@ -266,6 +266,7 @@ func (n *Node) tell(p *peer, m Message) {
 	if m.kind == kindAnswer {
 		m.standing.foundingRuns = n.foundingRuns
 		m.standing.widening, m.standing.sees = n.widening(), n.seen()
+		m.standing.members = n.membership.Digest()
 	}
 	n.send(p, m)
 }

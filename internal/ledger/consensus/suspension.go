@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -204,6 +205,15 @@ func (n *Node) SuspensionDue() bool {
 		return !n.membership.Suspends(name) && (n.silence(name) >= vouchTicks || n.peer(name).liveness.closed)
 	}
 	return n.suspends() && n.leader != raft.None && n.seesQuorum() && slices.ContainsFunc(n.membership.Voters(), failing)
+}
+
+// hasKnownMembers reports whether the canvassed log that ends at best has the known view's members. A force may go on from that log
+// though it lacks later suspensions, as a suspended voter's does.
+func (n *Node) hasKnownMembers(best entry.Position) bool {
+	logs := append(slices.Collect(maps.Values(n.canvassed())), standing{last: n.last, members: n.membership.Digest()})
+	return slices.ContainsFunc(logs, func(a standing) bool {
+		return a.last == best && a.members == n.known.Digest() && !n.known.History.Replaces(best.History())
+	})
 }
 
 // irreplaceable names the silent active voters, if there is no leader because only suspended ones could make up a majority.

@@ -309,3 +309,32 @@ func TestALearnerWhoseVoteWouldRaiseTheQuorumWaitsForADeadVotersRemoval(t *testi
 		require.True(t, s.until(100, func() bool { return slices.Contains(s.membership.Voters(), "d") }))
 	}
 }
+
+func TestAForceGoesOnFromASuspendedSurvivorUnlessTheMembersHaveChanged(t *testing.T) {
+	for _, changed := range []bool{false, true} {
+		s := newSim(1, 3, 1, suspending)
+		require.True(t, s.serves(200))
+		s.run(5)
+		leader := s.leader()
+		rest := slices.DeleteFunc(slices.Clone(s.machines[:3]), func(m *machine) bool { return m == leader })
+		survivor, emptied := rest[0], rest[1]
+		s.kill(survivor)
+		s.run(20)
+		if changed {
+			s.change(t, leader, leader.node.membership.With(entry.Replica{Name: "d", Learner: true}))
+			s.run(10)
+		}
+		s.kill(leader)
+		s.forget(emptied, &disk{})
+		s.start(survivor)
+		s.run(50)
+		if err := s.forceAt(emptied, s.clock()); changed {
+			require.ErrorIs(t, err, errOldData)
+		} else {
+			require.NoError(t, err)
+			s.force(survivor)
+			require.True(t, s.until(200, func() bool { return s.history.Floor() > 0 }), "%s", s)
+			require.True(t, s.commits(resumesWithin))
+		}
+	}
+}

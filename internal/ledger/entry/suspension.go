@@ -1,6 +1,9 @@
 package entry
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // SuspendedProblem is what is wrong with a suspended replica that answers.
 const SuspendedProblem = "suspended, since the other replicas did not see it work"
@@ -33,6 +36,14 @@ func (membership Membership) Reinstate(names []string) Membership {
 // OnlySuspends reports whether the membership differs from an earlier one in nothing but further suspensions.
 func (membership Membership) OnlySuspends(earlier Membership) bool {
 	return slices.Equal(membership.Replicas, earlier.marked(membership.Suspended(), true))
+}
+
+// Digest tells memberships apart by their voters and learners, whoever is suspended.
+func (membership Membership) Digest() (sum uint64) {
+	for _, replica := range membership.Replicas {
+		sum += RaftID(fmt.Sprint(replica.Name, replica.Learner))
+	}
+	return sum
 }
 
 func (membership Membership) marked(names []string, suspended bool) []Replica {
