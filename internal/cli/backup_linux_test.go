@@ -50,13 +50,11 @@ func TestForceBackupAndRestore(t *testing.T) {
 	require.NoError(t, lab.Heal(scenario.Kill, "coordinator-1"))
 	await(0, "CONFIRMED", check...)
 
-	// And if the replica has lost its data.
+	// Once the dead one is suspended, a replica that has lost its data needs none.
+	await(0, "does not answer; suspended", "replica", "status", "--credentials", credentials)
 	lab.Injure(scenario.Kill, "replica-2")
 	require.NoError(t, os.RemoveAll(filepath.Join(lab.Dir, "nodes/replica-2/data")))
 	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
-	await(3, "waiting to hear from replica-3 ", "replica", "status", "--credentials", credentials)
-	await(3, "is waiting for replica-3.", "replica", "force", "--credentials", credentials)
-	require.NoError(t, try(0, "goes on without replica-3", "replica", "force", "--credentials", credentials, "--accept-loss"))
 	await(0, "CONFIRMED", check...)
 
 	require.NoError(t, try(0, "The backup has", "backup", "tape", "--credentials", credentials))

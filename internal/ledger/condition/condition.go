@@ -23,8 +23,6 @@ func Replica(m ledger.Member, leader string) api.ReplicaStatus {
 	case m.Problem != "":
 	case len(m.Waiting) > 0:
 		status.Problem = m.WaitsFor()
-	case m.VoteHeld && !m.Recovering:
-		status.Problem = "gets its vote once the replica that is down has returned or been removed"
 	case m.Recovering || m.Learner:
 		status.Problem = "catching up"
 	}

@@ -37,11 +37,11 @@ func (n *Node) growing() bool {
 
 // promote gives a vote to a learner that has caught up.
 func (n *Node) promote() {
-	if n.ticks%quorumTicks != 0 || n.HoldsPromotion() {
+	if n.ticks%quorumTicks != 0 {
 		return
 	}
 	for _, replica := range n.membership.Replicas {
-		if replica.Learner && n.peer(replica.Name).whole && n.keepsUp(replica.Name, behindTicks) {
+		if replica.Learner && n.peer(replica.Name).whole && n.keepsUp(replica.Name, behindTicks) && !n.waitsForRemoval(replica.Name) {
 			replica.Learner = false
 			_, _ = n.ProposeMembership(n.membership.With(replica)) // tried again on a later tick
 			return
@@ -49,12 +49,12 @@ func (n *Node) promote() {
 	}
 }
 
-// HoldsPromotion reports whether the only learner must wait until a voter that is gone has returned or been removed.
-// Its vote would raise the quorum, so the ledger could do without no more replicas than now, and would need one more.
-func (n *Node) HoldsPromotion() bool {
+// waitsForRemoval reports whether a learner is a spare that gets no vote until the voter that is gone has been removed.
+// Its vote would raise the quorum meanwhile, so that its own death would stop the ledger.
+func (n *Node) waitsForRemoval(learner string) bool {
 	voters := n.membership.Voters()
 	gone := func(name string) bool { return n.suspended(name) || n.isGone(name) }
-	return len(n.membership.Replicas) == len(voters)+1 && len(voters)%2 == 1 && slices.ContainsFunc(voters, gone)
+	return n.peer(learner).spare && len(voters)%2 == 1 && slices.ContainsFunc(voters, gone)
 }
 
 // keepsUp reports whether the leader sees the named replica at the end of the log. A far one is many entries

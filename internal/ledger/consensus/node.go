@@ -97,6 +97,8 @@ type Config struct {
 	Congested func(peer string) bool
 	// Enrolled, if set, names the coordinators in the applied catalog.
 	Enrolled func() ([]string, error)
+	// Spare, if set, reports whether this replica is enrolled as a spare.
+	Spare func() bool
 	// Suspending, if set, reports whether the log's cluster version lets a leader suspend voters.
 	Suspending func() bool
 	// Rand must never repeat an earlier start's numbers.

@@ -23,6 +23,8 @@ type peer struct {
 	graceTicks int
 	// whole says that by its last answer it had caught up since any start with an empty log.
 	whole bool
+	// spare says that by its last answer it is enrolled as a spare.
+	spare bool
 	// final is the last entry that it has said is committed.
 	final fingerprint
 	// foreign is set once it has been reported as belonging to another cluster.
@@ -79,6 +81,7 @@ func (n *Node) Receive(from string, m Message) {
 	case m.kind == kindAnswer:
 		n.meet(p, m)
 		p.got, p.whole, p.conflicts = m.token, !m.standing.lost() && !m.standing.damaged, false
+		p.spare = m.standing.spare
 		n.noteWork(p, m)
 		n.hearStanding(p, m)
 		n.hearCanvass(p, m)
@@ -267,6 +270,7 @@ func (n *Node) tell(p *peer, m Message) {
 		m.standing.foundingRuns = n.foundingRuns
 		m.standing.widening, m.standing.sees = n.widening(), n.seen()
 		m.standing.members = n.membership.Digest()
+		m.standing.spare = n.cfg.Spare != nil && n.cfg.Spare()
 	}
 	n.send(p, m)
 }

@@ -291,8 +291,9 @@ func TestTheLeadIsNotHandedToASuspendedVoter(t *testing.T) {
 	require.False(t, m[0].node.HandOverTo(m[2].name))
 }
 
-func TestALearnerWhoseVoteWouldRaiseTheQuorumWaitsForADeadVotersRemoval(t *testing.T) {
+func TestASpareGetsItsVoteOnceTheDeadVoterIsRemoved(t *testing.T) {
 	for _, rules := range []Config{{}, suspending} {
+		rules.Spare = func() bool { return true }
 		s := newSim(1, 3, 1, rules)
 		require.True(t, s.serves(200))
 		leader, dead := s.leader(), s.machine("c")
@@ -304,7 +305,6 @@ func TestALearnerWhoseVoteWouldRaiseTheQuorumWaitsForADeadVotersRemoval(t *testi
 		s.change(t, leader, leader.node.membership.With(entry.Replica{Name: "d", Learner: true}))
 		s.run(200)
 		require.NotContains(t, s.membership.Voters(), "d")
-		require.True(t, s.machine("d").node.HoldsPromotion())
 		s.change(t, leader, leader.node.membership.Without(dead.name))
 		require.True(t, s.until(100, func() bool { return slices.Contains(s.membership.Voters(), "d") }))
 	}

@@ -165,8 +165,6 @@ type Member struct {
 	Addr string `json:"addr"`
 	// Learner is set while a new replica is copying and has no vote.
 	Learner bool `json:"learner,omitempty"`
-	// VoteHeld says that it is a learner which gets no vote while a voter is down.
-	VoteHeld bool `json:"vote_held,omitzero"`
 	// Suspended is set from when a voter falls silent until the leader has reinstated it. It is part of no quorum.
 	Suspended bool `json:"suspended,omitzero"`
 	// Up says that the replica answered. The fields below are its own account.

@@ -290,7 +290,6 @@ func (r *Replica) member() entry.Member {
 		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
 		own, _ := ask(e, func() entry.Member {
 			hangs = e.syncs.hangs()
-			m.VoteHeld = m.Learner && e.node.HoldsPromotion()
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped
 		m.Packed, m.ArchiveProblem = e.store.Snapshot().Index, e.archiveProblem()
