@@ -83,7 +83,6 @@ func (r *recorder) extract(ctx context.Context, done read) (file string, _ error
 	if done.Region != "" {
 		selection = []string{"--region", done.Region}
 	}
-	allowIncomplete := fmt.Sprint("--allow-incomplete=", r.site.lacksManifests.Load())
 	if _, err := r.site.command(ctx, nil, append([]string{"audit", "export", file, "--tenant", done.Tenant}, selection...)...); err != nil {
 		return file, err
 	}
@@ -105,7 +104,7 @@ func (r *recorder) extract(ctx context.Context, done read) (file string, _ error
 		}
 	}
 	if err == nil {
-		err = r.verify(ctx, file, allowIncomplete)
+		err = r.verify(ctx, file)
 	}
 	if err != nil {
 		done.Failure = err.Error()

@@ -9,13 +9,14 @@ import (
 	"sync"
 )
 
-// newestVersion is this release's cluster version.
-const newestVersion = 3
+// A cluster can be upgraded only from the previous release, and its cluster version.
+const (
+	previousRelease = "0.7.0"
+	previousVersion = 3
+	newestVersion   = 4
+)
 
-// versionsOfReleases has that of each release from which a cluster can be upgraded.
-var versionsOfReleases = map[string]int{"0.5.1": 1, "0.6.0": 2}
-
-// installPrevious makes the site one of an earlier release.
+// installPrevious makes the site one of the previous release.
 func (s *site) installPrevious(ctx context.Context, previous string) error {
 	s.latest = s.installed()
 	s.upgrade(previous)
@@ -23,14 +24,10 @@ func (s *site) installPrevious(ctx context.Context, previous string) error {
 	if err != nil {
 		return err
 	}
-	for release, version := range versionsOfReleases {
-		if bytes.Contains(printed, []byte(release)) {
-			s.foundedAt = version
-			s.lacksManifests.Store(version == 1)
-			return nil
-		}
+	if !bytes.Contains(printed, []byte(previousRelease)) {
+		return fmt.Errorf("an upgrade begins at %s, and not at %s", previousRelease, bytes.TrimSpace(printed))
 	}
-	return fmt.Errorf("no upgrade is supported from %s", printed)
+	return nil
 }
 
 // An upgrade is a drill that follows docs/operations-upgrade.md, while a customer keeps the previous release's programs.
@@ -61,12 +58,11 @@ func (d *drill) rollBothWaysAndFinish() {
 		u.verifyWithThePreviousRelease()
 		u.roll("while rolling forward again", d.load.program, u.rollVerifiers, u.rollCoordinators, u.rollReplicas)
 
-		u.expectVersion(d.site.foundedAt)
+		u.expectVersion(previousVersion)
 		began := d.addToBackup(backup)
 		d.seamlessly("while finishing the upgrade", func() {
 			d.run("upgrade", "finish")
 			u.expectVersion(newestVersion)
-			d.site.lacksManifests.Store(false)
 			u.work()
 			d.eraseAll(leavers[3:])
 			u.replaceDisk(d.names[0])

@@ -15,7 +15,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -28,10 +27,6 @@ type site struct {
 	bucket   *bucket // if it has an archive
 	writer   string  // the id of its key for that
 	latest   string  // verifies every file, since the previous release cannot read what this one wrote
-
-	// foundedAt is the cluster version from which the site is upgraded. At version 1 its extracts have no manifest.
-	foundedAt      int
-	lacksManifests atomic.Bool
 
 	mu      sync.Mutex
 	program string
