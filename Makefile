@@ -9,22 +9,33 @@ export CGO_ENABLED := 0
 # Many tests mostly wait for timers, so a small machine runs more at once than it has cores. A large one runs fewer:
 # most tests start a cluster, and hundreds of clusters at once stall each other.
 at_least = $(shell share=$$(($$(nproc) / 4)); echo $$((share > $(1) ? share : $(1))))
-GO_TEST = $(GO) test -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off
+# The compiler needs a fifth less time if it collects its garbage less often. Tests, and the nodes that they start, keep their own settings.
+GO_TEST = GOGC=400 $(GO) test -exec 'env -u GOGC' -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off
 
 # These tests each take seconds of a processor, and together half of all. They are in test-long, and not in test.
 LONG = ^($(shell paste -sd '|' .ci/long-tests))$$
 
-.PHONY: build test test-long test-api test-known lint cross test-arm64 demo promises sdk test-sdk package image clean
+.PHONY: build test test-crowded test-quiet test-long test-api test-known lint cross test-arm64 demo promises sdk test-sdk package image clean
 
-# Builds bin/regioncheck and bin/regionlab. The compiler needs a sixth less time if it collects its garbage less often.
+# Builds bin/regioncheck and bin/regionlab.
 build:
 	GOGC=400 $(GO) build -o bin/ ./cmd/...
 
+# This fills a link in real time. On crowded cores, those would be full before the link.
+FULL_LINK = TestReadsLeaveAFullLinkToSaves/real_sockets
+
+test: test-crowded
+	@$(MAKE) --no-print-directory --old-file build test-quiet
+
 # Built first, the programs are not compiled again by the tests that start them.
-# The tests of released files mostly wait, so they go first.
-# The scenarios go last and alone: smoke needs most of two cores, and checks that wait for one are not confirmed.
-test: build
-	@$(GO_TEST) -skip '$(LONG)' ./internal/released $$($(GO) list ./... | grep -vxE 'regioncheck/(api|cmd/regionlab|internal/released)')
+# The ledger's tests take longest, and those of released files mostly wait, so they go first.
+test-crowded: build
+	@$(GO_TEST) -skip '$(LONG)|$(FULL_LINK)' ./internal/ledger ./internal/released \
+		$$($(GO) list ./... | grep -vxE 'regioncheck/(api|cmd/regionlab|internal/(ledger|released))')
+
+# These need cores that nothing else uses. The scenario smoke needs most of two, and checks that wait for one are not confirmed.
+test-quiet: build
+	$(GO_TEST) -run '$(FULL_LINK)' ./internal/ledger
 	$(GO_TEST) ./cmd/regionlab
 
 test-long: build

@@ -3,7 +3,7 @@
 #
 #   step NAME CORES COMMAND    adds a step. CORES is how many it has to itself, or "any" for a step that only computes.
 #   run_steps                  runs the steps that were added, and returns once all have ended.
-#   report                     prints each step's result and time, and fails if any step did.
+#   report                     prints each step's result and times, keeps that table in $logs/times.txt, and fails if any step did.
 #
 # A step starts as soon as its cores are free, in the order of the list. On a small machine it gets all that there are.
 # A step with its own cores also has its own processes, so that none outlives it, and its own loopback network, so that
@@ -49,8 +49,9 @@ start_step() {
 	mkdir -m 1777 "$scratch/$name"
 	began[$name]=$SECONDS
 	echo "== $name starts at $SECONDS s${cores[$name]:+, on cores ${cores[$name]}}"
-	# With `exit` after the command, the shell stays as the first process, and reaps orphans.
-	TMPDIR=$scratch/$name setsid "${apart[@]}" bash -euc "$prelude${commands[$name]}"$'\n'exit </dev/null >"$logs/$name.log" 2>&1 &
+	# The trap notes the processor time that the step used. It also makes the shell stay as the first process, and reap orphans.
+	prelude+="trap 'times >$PWD/$logs/$name.cpu' EXIT; "
+	TMPDIR=$scratch/$name setsid "${apart[@]}" bash -euc "$prelude${commands[$name]}" </dev/null >"$logs/$name.log" 2>&1 &
 	running[$!]=$name
 }
 
@@ -98,18 +99,28 @@ run_steps() {
 	done
 }
 
-report() {
+# Prints how many cores a step kept busy, on average.
+busy_cores() {
+	tr ms '  ' <"$logs/$1.cpu" | awk -v took="${took[$1]}" '{ used += 60 * ($1 + $3) + $2 + $4 } END { printf "%.1f", used / (took ? took : 1) }'
+}
+
+table_of_times() {
 	local name result
+	printf '\n%-18s %6s %6s %8s %6s\n' Step Cores Start Seconds Busy
+	for name in "${ended[@]}"; do
+		[[ " ${failed[*]} " = *" $name "* ]] && result=FAILED || result=
+		printf '%-18s %6s %6s %8s %6s  %s\n' "$name" "${needs[$name]/#0/any}" "${began[$name]}" "${took[$name]}" "$(busy_cores "$name")" $result
+	done
+	echo "All took $SECONDS s on $machine cores."
+}
+
+report() {
+	local name
 	for name in "${failed[@]}"; do
 		echo "== $name FAILED. Its output is in $logs/$name.log, and its files are in $scratch/$name."
 		grep -E -m 20 '^(--- FAIL|FAIL|panic:|WARNING: DATA RACE)' "$logs/$name.log" || tail -n 20 "$logs/$name.log"
 	done
-	printf '\n%-18s %6s %6s %8s\n' Step Cores Start Seconds
-	for name in "${ended[@]}"; do
-		[[ " ${failed[*]} " = *" $name "* ]] && result=FAILED || result=
-		printf '%-18s %6s %6s %8s  %s\n' "$name" "${needs[$name]/#0/any}" "${began[$name]}" "${took[$name]}" $result
-	done
-	echo "All took $SECONDS s on $machine cores."
+	table_of_times | tee $logs/times.txt
 	echo "steps: $((${#ended[@]} - ${#failed[@]})) passed, ${#failed[@]} failed"
 	[ ${#failed[@]} = 0 ]
 }

@@ -19,9 +19,6 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// coresEach leaves room for floods and starts. A scenario uses under one core for most of its time.
-const coresEach = 3
-
 // runLocally builds the program in source, and plays the scenarios side by side, each in a process and a folder of its own.
 func runLocally(ctx context.Context, dir, source string, names []string, load workload) error {
 	programs := map[bool]string{} // by whether its clocks can be set
@@ -42,12 +39,10 @@ func runLocally(ctx context.Context, dir, source string, names []string, load wo
 	var printing sync.Mutex
 	var failed []string
 	free := semaphore.NewWeighted(int64(runtime.NumCPU()))
-	for _, name := range names {
-		wanted := cmp.Or(scenarios[name].cores, coresEach)
-		if scenarios[name].cuts {
-			wanted++ // for the relays
-		}
-		cores := int64(min(wanted, runtime.NumCPU()))
+	first := time.Now()
+	var times strings.Builder
+	for _, name := range inStartingOrder(names) {
+		cores := int64(min(scenarios[name].coresNeeded(), runtime.NumCPU()))
 		if free.Acquire(ctx, cores) != nil {
 			break
 		}
@@ -61,12 +56,14 @@ func runLocally(ctx context.Context, dir, source string, names []string, load wo
 			printing.Lock()
 			defer printing.Unlock()
 			fmt.Printf("=== %s, %.0f s: %v\n%s", name, time.Since(begin).Seconds(), cmp.Or[any](err, "passed"), printed)
+			fmt.Fprintf(&times, "%-18s %6d %6.0f %8.0f\n", name, cores, begin.Sub(first).Seconds(), time.Since(begin).Seconds())
 			if err != nil {
 				failed = append(failed, name)
 			}
 		})
 	}
 	all.Wait()
+	fmt.Printf("\n%-18s %6s %6s %8s\n%s", "Scenario", "Cores", "Start", "Seconds", &times)
 	if len(failed) > 0 {
 		slices.Sort(failed)
 		return fmt.Errorf("%w in %s", errBroken, strings.Join(failed, ", "))

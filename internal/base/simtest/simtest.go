@@ -22,6 +22,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,6 +70,8 @@ func inFakeTime(t *testing.T, test func(*testing.T)) {
 		}
 	}()
 	_ = confine.Yield() // It computes without a pause, and tests in real time need the cores more.
+	// Its heap is small, and a collection every few megabytes would take a tenth of its time.
+	debug.SetGCPercent(400)
 	sockets.Default = newNetwork()
 	ended := make(chan struct{})
 	defer close(ended)
