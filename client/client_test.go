@@ -19,6 +19,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/protocol/calls"
 )
 
@@ -77,7 +79,10 @@ func connect(t *testing.T, coordinators ...coordinator) *client.Client {
 	t.Helper()
 	config := client.Config{RootCAs: x509.NewCertPool()}
 	for _, c := range coordinators {
-		server := httptest.NewTLSServer(c)
+		listener, err := sockets.Default.Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: c}}
+		server.StartTLS()
 		t.Cleanup(server.Close)
 		config.RootCAs.AddCert(server.Certificate())
 		config.URLs = append(config.URLs, server.URL)
@@ -123,7 +128,12 @@ func TestEachCallGetsItsOwnAnswerFromWhicheverCoordinatorCanGiveIt(t *testing.T)
 	calls.Wait()
 }
 
+// In real time a busy machine can make a coordinator silent, and the client then rightly tries another.
 func TestWhatIsFullEverywhereIsNotTriedElsewhere(t *testing.T) {
+	simtest.Test(t, testWhatIsFullEverywhereIsNotTriedElsewhere)
+}
+
+func testWhatIsFullEverywhereIsNotTriedElsewhere(t *testing.T) {
 	var tries atomic.Int32
 	full := func(token string) result {
 		if token == "odd" {

@@ -105,7 +105,10 @@ func testANodeThatIsReplacedStaysUntilTheNewOneWorks(t *testing.T) {
 }
 
 func TestAnEditedPlanIsAppliedAndStatusSaysWhichZonesCanBeLost(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAnEditedPlanIsAppliedAndStatusSaysWhichZonesCanBeLost)
+}
+
+func testAnEditedPlanIsAppliedAndStatusSaysWhichZonesCanBeLost(t *testing.T) {
 	c := start(t, 3, 2, 4)
 	plan := c.draft()
 	spec, apply := plan.spec, plan.apply

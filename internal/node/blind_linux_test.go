@@ -13,6 +13,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client/operator"
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/node"
 )
@@ -23,7 +25,7 @@ func (c *cluster) relayHeartbeats(barred string) (cut func()) {
 	back := c.host() + ":17401"
 	c.stop("c1")
 	ctx, cut := context.WithCancel(c.t.Context())
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", state.Spec.NodeAddress)
+	listener, err := sockets.Default.Listen(ctx, "tcp", state.Spec.NodeAddress)
 	require.NoError(c.t, err)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	relay := func(outer net.Conn) {
@@ -31,7 +33,7 @@ func (c *cluster) relayHeartbeats(barred string) (cut func()) {
 		if strings.HasPrefix(outer.RemoteAddr().String(), barred+":") {
 			return
 		}
-		if inner, err := new(net.Dialer).DialContext(ctx, "tcp", back); err == nil {
+		if inner, err := sockets.Default.Dial(ctx, netip.Addr{}, "tcp", back); err == nil {
 			context.AfterFunc(ctx, func() { _ = inner.Close() })
 			go func() {
 				defer inner.Close()
@@ -50,7 +52,10 @@ func (c *cluster) relayHeartbeats(barred string) (cut func()) {
 }
 
 func TestACoordinatorThatHearsNoVerifierRemovesNone(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACoordinatorThatHearsNoVerifierRemovesNone)
+}
+
+func testACoordinatorThatHearsNoVerifierRemovesNone(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	cut := c.relayHeartbeats("")
 	c.awaitHealth()
@@ -63,7 +68,10 @@ func TestACoordinatorThatHearsNoVerifierRemovesNone(t *testing.T) {
 }
 
 func TestACoordinatorDrainsNoVerifierThatOnlyAnotherHears(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACoordinatorDrainsNoVerifierThatOnlyAnotherHears)
+}
+
+func testACoordinatorDrainsNoVerifierThatOnlyAnotherHears(t *testing.T) {
 	c := start(t, 1, 2, 5)
 	source := c.host()
 	c.stop("v1")
@@ -99,7 +107,10 @@ func TestACoordinatorDrainsNoVerifierThatOnlyAnotherHears(t *testing.T) {
 }
 
 func TestTheOnlyCoordinatorThatHearsEnoughVerifiersIsNotSafeToStop(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testTheOnlyCoordinatorThatHearsEnoughVerifiersIsNotSafeToStop)
+}
+
+func testTheOnlyCoordinatorThatHearsEnoughVerifiersIsNotSafeToStop(t *testing.T) {
 	c := start(t, 1, 2, 4)
 	source := c.host()
 	c.stop("v1")

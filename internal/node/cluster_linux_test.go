@@ -142,7 +142,7 @@ func (c *cluster) run(name string) {
 func (c *cluster) runWith(name string, config node.Config) {
 	ctx, cancel := context.WithCancel(context.Background())
 	config.Log = cmp.Or(config.Log, slog.New(slog.NewTextHandler(c.t.Output(), nil)))
-	if simtest.Current() != nil {
+	if simtest.Current() != nil && !config.SourceIP.IsValid() {
 		config.SourceIP = c.ip(name)
 	}
 	result := make(chan error, 1)

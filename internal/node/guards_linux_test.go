@@ -30,6 +30,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client/operator"
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/node"
@@ -48,14 +49,20 @@ func (c *cluster) together(commands ...[]string) (succeeded int) {
 }
 
 func TestOfTwoStopsAtOnceThatAreSafeOnlyAloneOneIsRefused(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOfTwoStopsAtOnceThatAreSafeOnlyAloneOneIsRefused)
+}
+
+func testOfTwoStopsAtOnceThatAreSafeOnlyAloneOneIsRefused(t *testing.T) {
 	c := start(t, 3, 2, 5)
 	assert.Equal(t, 1, c.together([]string{"verifiers", "drain", "v1"}, []string{"verifiers", "drain", "v3"}))
 	assert.LessOrEqual(t, c.together([]string{"replica", "remove", "l2"}, []string{"replica", "remove", "l3"}), 1)
 }
 
 func TestARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections)
+}
+
+func testARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	id, _ := c.credentialsOf("c1")
 	host := c.host()
@@ -148,7 +155,10 @@ func TestAJoinWhoseAnswerIsLostCanBeRunAgain(t *testing.T) {
 }
 
 func TestApplyLeavesANodeThatJoinedElsewhereAfterAFailedJoin(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testApplyLeavesANodeThatJoinedElsewhereAfterAFailedJoin)
+}
+
+func testApplyLeavesANodeThatJoinedElsewhereAfterAFailedJoin(t *testing.T) {
 	c := start(t, 1, 1, 0)
 	token := c.must("verifiers", "add", "v1", "--address", c.host()+":17402", "--metro", "v1", "--position", "10,10", "--error-km", "10")
 	c.refused(1, "unknown", "join", c.Credentials("v1"), "--token-file", c.file("mistyped"))
@@ -168,7 +178,10 @@ func pemOf(kind string, der []byte) string {
 }
 
 func TestACoordinatorWithAnExpiredPublicCertificateCountsForNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACoordinatorWithAnExpiredPublicCertificateCountsForNothing)
+}
+
+func testACoordinatorWithAnExpiredPublicCertificateCountsForNothing(t *testing.T) {
 	c := start(t, 1, 2, 0)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
@@ -239,7 +252,10 @@ func (c *cluster) awaitConflict(why string, call func() error) {
 }
 
 func TestAnOutageLeavesTheOtherVerifiersGuarded(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAnOutageLeavesTheOtherVerifiersGuarded)
+}
+
+func testAnOutageLeavesTheOtherVerifiersGuarded(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	c.stop("v4")
 	c.stop("v5")
@@ -260,7 +276,10 @@ func TestAnOutageLeavesTheOtherVerifiersGuarded(t *testing.T) {
 }
 
 func TestTheServiceWeighsRotationsAndMoves(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testTheServiceWeighsRotationsAndMoves)
+}
+
+func testTheServiceWeighsRotationsAndMoves(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	const why = "wide would stop being surrounded"
 	service, moved := operator.For(c.client(c.AdminKey)), c.draft()

@@ -14,7 +14,10 @@ import (
 )
 
 func TestVerifiersJoinDrainAndRetire(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testVerifiersJoinDrainAndRetire)
+}
+
+func testVerifiersJoinDrainAndRetire(t *testing.T) {
 	c := start(t, 1, 1, 5)
 
 	c.must("status", "v1")

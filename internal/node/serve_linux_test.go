@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/identity"
 )
@@ -57,7 +58,10 @@ func TestMetricsAndHealth(t *testing.T) {
 }
 
 func TestAPublicCertificateIsShownToClientsOnly(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPublicCertificateIsShownToClientsOnly)
+}
+
+func testAPublicCertificateIsShownToClientsOnly(t *testing.T) {
 	c := start(t, 1, 1, 4)
 	public, err := identity.NewAuthority()
 	require.NoError(t, err)
@@ -77,7 +81,10 @@ func TestAPublicCertificateIsShownToClientsOnly(t *testing.T) {
 }
 
 func TestAnEmptiedLedgerIsNotQuietlyBegunAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAnEmptiedLedgerIsNotQuietlyBegunAgain)
+}
+
+func testAnEmptiedLedgerIsNotQuietlyBegunAgain(t *testing.T) {
 	c := start(t, 1, 1, 4)
 	c.stop("l1")
 	require.NoError(t, os.RemoveAll(c.data("l1")))

@@ -13,7 +13,10 @@ import (
 )
 
 func TestAPIKeysAreScopedAndRevocable(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPIKeysAreScopedAndRevocable)
+}
+
+func testAPIKeysAreScopedAndRevocable(t *testing.T) {
 	c := start(t, 1, 1, 4)
 
 	c.refused(1, "no other", "api-keys", "create", "--tenant", tenant, "--scope", "admin")

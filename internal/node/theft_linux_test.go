@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cli/recall"
 	"regioncheck/internal/cluster/credentials"
@@ -61,7 +62,10 @@ func (c *cluster) statusFor(id *identity.Identity, route string) int {
 }
 
 func TestAVerifiersKeysOpenNothingElse(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAVerifiersKeysOpenNothingElse)
+}
+
+func testAVerifiersKeysOpenNothingElse(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	_, verdict := c.confirm()
 	id, state := c.credentialsOf("v1")
@@ -100,7 +104,10 @@ func TestAVerifiersKeysOpenNothingElse(t *testing.T) {
 }
 
 func TestRevokingAVerifier(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testRevokingAVerifier)
+}
+
+func testRevokingAVerifier(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	id, _ := c.credentialsOf("v1")
 	var rested *api.Verdict
