@@ -11,11 +11,12 @@ import (
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/lab/load/cheat"
+	"regioncheck/lab/load/keys"
 )
 
 // Machine is an honest prover's key and links, for a caller that gets its own challenges. It is not safe for concurrent use.
 type Machine struct {
-	*signer
+	keys.Signer
 	generator *Generator
 	job       job
 	// away is the share of its data that takes fetch to get.
@@ -25,12 +26,12 @@ type Machine struct {
 
 // Machine returns the machine of that name, at a position.
 func (g *Generator) Machine(name string, at geo.Point) *Machine {
-	key := newKeyPair(name)
-	return &Machine{signer: key.signer(), generator: g, job: job{Path: new(g.path(at)), Key: key}}
+	key := keys.Ed25519(name)
+	return &Machine{Signer: key.Signer(), generator: g, job: job{Path: new(g.path(at)), Key: key}}
 }
 
 // Public returns the machine's key.
-func (m *Machine) Public() sig.PublicKey { return m.public }
+func (m *Machine) Public() sig.PublicKey { return m.job.Key.Subject().Bytes }
 
 // MoveData leaves the machine's key where it is, and puts its data at another position.
 func (m *Machine) MoveData(to geo.Point) {

@@ -13,10 +13,10 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/pki/sig"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
 	"regioncheck/lab/load/cheat"
+	"regioncheck/lab/load/keys"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
@@ -196,8 +196,11 @@ func (c *check) tripToBackend(j job) time.Duration {
 }
 
 // key returns a subject's one key.
-func (c *check) key(subject string) keyPair {
-	return newKeyPair(c.Tenant + "/" + subject)
+func (c *check) key(subject string) keys.Pair {
+	if c.P256 {
+		return keys.P256(c.Tenant + "/" + subject)
+	}
+	return keys.Ed25519(c.Tenant + "/" + subject)
 }
 
 // prepare does all that comes before the ask.
@@ -230,8 +233,8 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 	return j, j.Cheater.Disguise, err
 }
 
-func (c *check) askFor(subject string, key keyPair, hint *api.Point) api.Ask {
-	ask := api.Ask{Region: c.Region, Subject: subject, SubjectKey: sig.PublicKey(key.Public).String(), Policy: c.Policy, Hint: hint}
+func (c *check) askFor(subject string, key keys.Pair, hint *api.Point) api.Ask {
+	ask := api.Ask{Region: c.Region, Subject: subject, SubjectKey: key.Subject().String(), Policy: c.Policy, Hint: hint}
 	if c.Data {
 		ask.Data = link.Data().String()
 	}

@@ -169,6 +169,7 @@ func (c *crowd) prover(m member) Prover {
 		}
 	}
 	p.Region = h.id
+	p.P256 = rng.Float64() < c.stream.P256
 	if c.stream.Tenants > 0 {
 		p.Tenant = c.stream.TenantName(zipfAt(c.place(m), c.stream.Tenants, 1))
 	}

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/pki/sig"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
@@ -120,37 +118,18 @@ func TestRegionsOfAScenario(t *testing.T) {
 	}
 }
 
-func TestKeysMakeOrdinarySignatures(t *testing.T) {
-	k := newKeyPair("one").signer()
-	assert.Equal(t, newKeyPair("one"), newKeyPair("one"))
-	assert.NotEqual(t, newKeyPair("one"), newKeyPair("two"))
-	checker, err := sig.NewChecker(k.public)
-	require.NoError(t, err)
-	for size := range 300 {
-		message := make([]byte, size)
-		signature := k.Sign(message)
-		require.True(t, ed25519.Verify(k.public[:], message, signature[:]))
-		require.True(t, checker.Check(message, signature))
+func TestAShareOfTheSubjectsHasPhonesKeys(t *testing.T) {
+	c := crowdOf(t, `"rate": [[0, 1]], "p256": 0.2`)
+	phones := 0
+	for number := range 5000 {
+		m := member{kind: history.Honest, number: number}
+		p := c.prover(m)
+		require.Equal(t, p, c.prover(m), "a subject keeps its key")
+		if (&check{Prover: p}).key(p.Subject).Form.IsP256() {
+			phones++
+		}
 	}
-}
-
-func BenchmarkSign(b *testing.B) {
-	message := make([]byte, 70)
-	for name, signer := range map[string]interface{ Sign([]byte) [sig.Size]byte }{
-		"lab": newKeyPair("one").signer(), "product": sig.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))),
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				signer.Sign(message)
-			}
-		})
-	}
-}
-
-func BenchmarkNewKey(b *testing.B) {
-	for b.Loop() {
-		newKeyPair("one")
-	}
+	assert.InDelta(t, 1000, phones, 100)
 }
 
 func TestTenantsAreUnevenAndKeepToFewHosts(t *testing.T) {

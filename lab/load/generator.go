@@ -175,6 +175,8 @@ type Prover struct {
 	Kind     string
 	Position geo.Point
 	Hint     bool
+	// P256 gives it a P-256 key, as a phone has, and not an Ed25519 one.
+	P256 bool
 	// Transport is scenario.Browser, or else the prover uses UDP.
 	Transport string
 	Policy    api.Policy

@@ -10,6 +10,7 @@ import (
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
 	"regioncheck/lab/load/cheat"
+	"regioncheck/lab/load/keys"
 )
 
 // Any program that can play a load, a test included, can also be one of its lines.
@@ -19,7 +20,7 @@ func init() { link.Serve(measure) }
 type job struct {
 	Path    *link.Path
 	Cheater *cheat.Cheater
-	Key     keyPair
+	Key     keys.Pair
 	Seed    uint64
 	Browser bool
 	// Returning says that the browser has lately been checked by these verifiers.
@@ -64,7 +65,7 @@ type measured struct {
 
 // measure runs in a line's process.
 func measure(network *link.Network, challenge *api.Challenge, j job) (m measured, err error) {
-	ctx, key := context.Background(), j.Key.signer() // every session ends by itself
+	ctx, key := context.Background(), j.Key.Signer() // every session ends by itself
 	origin := link.FromWall(time.Unix(0, j.OriginNs))
 	began := link.Now() - network.Connecting()
 	var attempt cheat.Attempt

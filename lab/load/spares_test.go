@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/pki/sig"
+	"regioncheck/lab/load/keys"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/lab/check/history"
 )
@@ -38,8 +38,8 @@ func (b *behind) Read(p []byte) (int, error) {
 
 func TestALateStationsSparesGiveNoReportWithoutItsProbes(t *testing.T) {
 	cluster, g := start(t)
-	key := newKeyPair("ann")
-	challenge := cluster.Challenge(api.Ask{SubjectKey: sig.PublicKey(key.Public).String()})
+	key := keys.Ed25519("ann")
+	challenge := cluster.Challenge(api.Ask{SubjectKey: key.Subject().String()})
 	challenge.Verifiers[3].Spare, challenge.Verifiers[4].Spare = true, true // too few are left, so the station calls these
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -23,7 +23,7 @@ type Liar struct {
 func (l Liar) Help(c *Cheater, fleet *link.Fleet, challenge *api.Challenge, submissions []api.Submission) bool {
 	// The session has accepted both already.
 	id, _ := wire.ParseChallengeID(challenge.ID)
-	subject, _ := sig.ParsePublicKey(challenge.SubjectKey)
+	subject, _ := sig.ParseSubjectKey(challenge.SubjectKey)
 	own := func(r wire.Report) bool { return r.Verifier == l.Verifier }
 	var all []wire.Report
 	for _, s := range submissions {
@@ -37,7 +37,7 @@ func (l Liar) Help(c *Cheater, fleet *link.Fleet, challenge *api.Challenge, subm
 		reports := append(slices.DeleteFunc(parse(submissions[j].Reports), own), all[i])
 		lie := &reports[len(reports)-1]
 		lie.RTT = c.shortestFit(fleet, reports)
-		lie.Signature = l.Key.Sign(lie.AppendSignedOver(nil, id, subject, &link.Data().Commitment))
+		lie.Signature = l.Key.Sign(lie.AppendSignedOver(nil, id, subject.Bytes, &link.Data().Commitment))
 		submissions[j].Reports = encode(reports)
 	}
 	return true

@@ -84,12 +84,12 @@ func (g *game) forge(ctx context.Context) error {
 func (g *game) forgeTimes(reports []wire.Report, sign bool) {
 	// The session has accepted both already.
 	id, _ := wire.ParseChallengeID(g.challenge.ID)
-	subject, _ := sig.ParsePublicKey(g.challenge.SubjectKey)
+	subject, _ := sig.ParseSubjectKey(g.challenge.SubjectKey)
 	for i := range reports {
 		r := &reports[i]
 		r.Status, r.RTT = wire.Measured, g.path.Flight(g.disguiseKm(r.Verifier))
 		if sign {
-			r.Signature = g.key.Sign(r.AppendSigned(nil, id, subject))
+			r.Signature = g.key.Sign(r.AppendSigned(nil, id, subject.Bytes))
 		}
 	}
 }

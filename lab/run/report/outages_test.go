@@ -41,6 +41,17 @@ func TestOnlyALostMajorityExcusesAMiss(t *testing.T) {
 	require.Equal(t, Share{9, 10}, r.Faults[1].OfProvable)
 }
 
+func TestTheSecondConfirmedShareLeavesOutWhatNeedsAFaultyVerifier(t *testing.T) {
+	record := steady(100)
+	for i := range 25 {
+		record.Checks[i].Answers = nil
+		record.Checks[i].NeedsFaulty = i < 20
+	}
+	r := build(record, Usage{})
+	require.Equal(t, Share{75, 100}, r.Honest.OfProvable)
+	require.Equal(t, Share{75, 80}, r.Honest.OfWorking)
+}
+
 func TestMeasuringIsSplitThreeWays(t *testing.T) {
 	record := steady(100)
 	for i := range record.Checks {

@@ -20,6 +20,8 @@ type Group struct {
 	OfProvable Share `json:"confirmed_of_provable"`
 	Hinted     Share `json:"confirmed_of_hinted_provable"`
 	Unhinted   Share `json:"confirmed_of_unhinted_provable"`
+	// OfWorking leaves out of OfProvable the checks that only a verifier which was down could prove.
+	OfWorking Share `json:"confirmed_of_provable_by_working"`
 	// OfJudged is the confirmed among the provable that got a verdict.
 	OfJudged Share `json:"confirmed_of_judged_provable"`
 	// Verdicts is out of all of them, and OfIssued out of those that got a challenge.
@@ -47,6 +49,9 @@ func (g *Group) add(c *history.Check, verdict *history.Answer) {
 		return
 	}
 	g.OfProvable.add(confirmed)
+	if !c.NeedsFaulty {
+		g.OfWorking.add(confirmed)
+	}
 	if c.Hint {
 		g.Hinted.add(confirmed)
 	} else {

@@ -62,6 +62,9 @@ func (r *Report) printGroups(row printer) {
 	if m := r.MissedWithMajority; m.Of < r.Honest.Missed.Of {
 		row("Missed while a majority of the replicas ran: %d of %d, or %d in a million.", m.Count, m.Of, m.perMillion())
 	}
+	if g := r.Honest; g.OfWorking.Of < g.OfProvable.Of {
+		row("Leaving out %d checks that only a verifier which was down could prove, %v of the provable were confirmed.", g.OfProvable.Of-g.OfWorking.Of, g.OfWorking)
+	}
 	row("Of those that got a challenge, %v got a verdict. Of the provable that got a verdict, %v were confirmed.",
 		r.Honest.OfIssued, r.Honest.OfJudged)
 }
@@ -207,5 +210,5 @@ func (r *Report) headline() string {
 	}
 	line = fmt.Appendf(line, " missed_with_majority=%d proxies_late_p99_ms=%v", r.MissedWithMajority.perMillion(), r.ProxiesLate.P99)
 	cores := r.coresOf(scenario.Coordinator) + r.coresOf(scenario.Replica)
-	return string(fmt.Appendf(line, " of_provable=%v coordinator_and_replica_cores=%.2f", r.Honest.OfProvable, cores))
+	return string(fmt.Appendf(line, " of_provable=%v coordinator_and_replica_cores=%.2f of_provable_by_working=%v", r.Honest.OfProvable, cores, r.Honest.OfWorking))
 }

@@ -108,6 +108,8 @@ func (s *Stream) check() error {
 		return errors.New("zipf and hold_seconds must not be negative")
 	case s.Hint < 0 || s.Hint > 1 || s.Resubmit < 0 || s.Resubmit > 1:
 		return errors.New("hint and resubmit are shares, from 0 to 1")
+	case s.P256 < 0 || s.P256 > 1:
+		return errors.New("p256 is a share, from 0 to 1")
 	case s.Trial != nil && (min(s.Trial.PassHonest, s.Trial.PassCheaters) < 0 || max(s.Trial.PassHonest, s.Trial.PassCheaters) > 1):
 		return errors.New("a trial's pass_honest and pass_cheaters are shares, from 0 to 1")
 	}

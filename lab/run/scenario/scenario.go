@@ -65,6 +65,8 @@ type Stream struct {
 	Transport   string             `json:"transport"`
 	HoldSeconds float64            `json:"hold_seconds"`
 	Resubmit    float64            `json:"resubmit"`
+	// P256 is the share of subjects whose keys are P-256, as phones' are.
+	P256 float64 `json:"p256,omitzero"`
 	// PrepareSeconds is how long before its ask a browser starts to open its connections.
 	PrepareSeconds float64 `json:"prepare_seconds,omitzero"`
 	// Returning is the share of browsers that have lately been checked by the same verifiers.

@@ -1,14 +1,10 @@
-package load
-
-// This file makes Ed25519 keys and signatures for a small part of the usual work, so that one machine can play a crowd.
-//
-// Nearly all of that work is multiplying the base point: by the secret for a key, and by a fresh number for the R of a
-// signature. Here both come from one table of products. The signatures are valid, and cost a verifier what any other
-// does, but two with the same R reveal the key. That is harmless only because the lab's keys guard nothing.
+package keys
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha512"
+	mathrand "math/rand/v2"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -24,59 +20,67 @@ type product struct {
 	encoded curve.CompressedEdwardsY
 }
 
-var products = sync.OnceValue(func() *[256]product {
-	var table [256]product
+// Provers' signatures are never stored, so a few products will do. Verifiers' are, and repeats would flatter a codec.
+var (
+	fewProducts  = sync.OnceValue(func() []product { return drawProducts(1 << 8) })
+	manyProducts = sync.OnceValue(func() []product { return drawProducts(1 << 16) })
+)
+
+func drawProducts(count int) []product {
+	table := make([]product, count)
 	for i := range table {
 		p := &table[i]
 		hashToScalar(&p.secret, []byte(rand.Text()))
 		p.encoded.SetEdwardsPoint(p.point.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &p.secret))
 	}
-	return &table
-})
+	return table
+}
 
 func hashToScalar(s *scalar.Scalar, b []byte) {
 	digest := sha512.Sum512(b)
 	_, _ = s.SetBytesModOrderWide(digest[:]) // fails only for another length
 }
 
-// keyPair is a key in a form that can be sent to another process.
-type keyPair struct {
-	Secret, Public []byte
-}
-
-// newKeyPair returns the same key for a name as long as the process lasts.
-func newKeyPair(name string) keyPair {
+// Ed25519 returns the same key for a name as long as the process lasts. It is a sum of products.
+func Ed25519(name string) Pair {
 	const terms = 8 // which give over 2^48 sums
 	var secret scalar.Scalar
 	var point curve.EdwardsPoint
 	point.Identity()
 	digest := sha512.Sum512([]byte(name))
 	for _, i := range digest[:terms] {
-		p := &products()[i]
+		p := &fewProducts()[i]
 		secret.Add(&secret, &p.secret)
 		point.Add(&point, &p.point)
 	}
 	encoded, _ := secret.MarshalBinary() // never fails
-	return keyPair{Secret: encoded, Public: new(curve.CompressedEdwardsY).SetEdwardsPoint(&point)[:]}
+	return Pair{Secret: encoded, Public: new(curve.CompressedEdwardsY).SetEdwardsPoint(&point)[:]}
 }
 
-// signer is not safe for concurrent use.
-type signer struct {
+// FromSeed returns a signer for the RFC 8032 key with that seed, such as a verifier's. The first call takes a second.
+func FromSeed(seed []byte) Signer {
+	expanded := sha512.Sum512(seed)
+	expanded[0] &= 248
+	expanded[31] = expanded[31]&127 | 64
+	public := ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:]
+	return newEdwardsSigner(Pair{Secret: expanded[:32], Public: public}, manyProducts())
+}
+
+type edwardsSigner struct {
 	secret scalar.Scalar
 	public sig.PublicKey
-	next   uint8
+	nonces []product
 }
 
-func (k keyPair) signer() *signer {
-	s := &signer{public: sig.PublicKey(k.Public), next: k.Public[0]}
-	_, _ = s.secret.SetBits(k.Secret) // fails only for another length
+func newEdwardsSigner(k Pair, nonces []product) *edwardsSigner {
+	s := &edwardsSigner{public: sig.PublicKey(k.Public), nonces: nonces}
+	_, _ = s.secret.SetBytesModOrder(k.Secret) // fails only for another length
 	return s
 }
 
 // Sign returns R and S = r + H(R, A, message)·a.
-func (k *signer) Sign(message []byte) (signature [sig.Size]byte) {
-	k.next++
-	r := &products()[k.next]
+func (k *edwardsSigner) Sign(message []byte) (signature [sig.Size]byte) {
+	r := &k.nonces[mathrand.N(len(k.nonces))]
 	var buffer [256]byte // keeps the usual short messages off the heap
 	var s scalar.Scalar
 	hashToScalar(&s, append(append(append(buffer[:0], r.encoded[:]...), k.public[:]...), message...))
