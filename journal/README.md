@@ -27,6 +27,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Fixed workers, and what a saturated core serves](workers.md)
 - [How long a verifier may make a check wait](turns.md)
 - [Five verifiers under the whole peak](hot-verifiers.md)
+- [Five verifiers with one core each](small-verifiers.md)
 - [What a browser costs](browser.md)
 - [More bettors confirmed by real provers, and sooner](real-provers.md)
 - [Why preparing cost more than it saved](prepared.md)
@@ -41,6 +42,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 ## Coordinators and clients
 
 - [A coordinator that is short of CPU](coordinator.md)
+- [Why a check costs a coordinator 900 µs](coordinator-turns.md)
 - [Refusing the right requests](admission.md)
 - [One limiter for cores, the ledger and verifiers](overload.md)
 - [Sharing requests and signature checks](batching.md)
@@ -67,6 +69,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Noticing a rollback](rollback.md)
 - [A challenge's age when the ledger's time has missed an outage](freshness.md)
 - [Where the ledger's lead goes](placement.md)
+- [The ledger at 100,000 checks a second](ledger-at-100000.md)
 - [A committed entry is final](committed-is-final.md)
 
 ## Keys, evidence and operating

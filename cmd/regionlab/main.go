@@ -19,9 +19,13 @@ import (
 	"regioncheck/lab/show/cobalt"
 	"regioncheck/lab/show/demo"
 	"regioncheck/lab/study/browser"
+	"regioncheck/lab/study/coordload"
+	"regioncheck/lab/study/herd"
 	"regioncheck/lab/study/ledgerbench"
 	"regioncheck/lab/study/picking"
 	"regioncheck/lab/study/replay"
+	"regioncheck/lab/study/rig"
+	"regioncheck/lab/study/verifierload"
 )
 
 // errBroken ends a run whose summary has said what was wrong.
@@ -53,6 +57,9 @@ Exit codes:
 		cobalt.Command(),
 		greedy.Command(),
 		ledgerbench.Command(),
+		herd.Command(),
+		coordload.Command(),
+		verifierload.Command(),
 	)
 	return root
 }
@@ -69,8 +76,10 @@ func main() {
 		os.Exit(relayed.ExitCode())
 	}
 	fmt.Fprintln(os.Stderr, "regionlab:", err)
-	if errors.Is(err, errBroken) || errors.Is(err, demo.ErrWrong) || errors.Is(err, cobalt.ErrWrong) || errors.Is(err, browser.ErrWrong) {
-		os.Exit(1)
+	for _, wrong := range []error{errBroken, demo.ErrWrong, cobalt.ErrWrong, browser.ErrWrong, rig.ErrWrong} {
+		if errors.Is(err, wrong) {
+			os.Exit(1)
+		}
 	}
 	os.Exit(2)
 }

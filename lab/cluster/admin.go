@@ -116,8 +116,16 @@ func invite(ctx context.Context, admin *operator.Client, layout Layout, listings
 	return tokens, invitations.Wait()
 }
 
-// Join trades the tokens of the verifiers here for their credentials, unless they have some, and starts them.
+// Join enrols the verifiers here, and starts them.
 func (c *Cluster) Join(ctx context.Context, in *Installation, tokens map[string]string) error {
+	if err := c.Enrol(ctx, in, tokens); err != nil {
+		return err
+	}
+	return c.each(scenario.Verifier, (*member).start)
+}
+
+// Enrol trades the tokens of the verifiers here for their credentials, unless they have some.
+func (c *Cluster) Enrol(ctx context.Context, in *Installation, tokens map[string]string) error {
 	if err := (Files{"ca.pem": in.CA}).Write(c.config.Dir); err != nil {
 		return err
 	}
@@ -135,10 +143,7 @@ func (c *Cluster) Join(ctx context.Context, in *Installation, tokens map[string]
 			})
 		}
 	}
-	if err := joins.Wait(); err != nil {
-		return err
-	}
-	return c.each(scenario.Verifier, (*member).start)
+	return joins.Wait()
 }
 
 // AwaitServing waits until every coordinator is ready and hears every verifier.

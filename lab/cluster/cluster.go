@@ -26,6 +26,8 @@ type Config struct {
 	Logs string
 	// VerifierCPUs and CoordinatorCPUs are how many cores each node of that role may use, or 0 for all.
 	VerifierCPUs, CoordinatorCPUs int
+	// Pinned gives the cores of some nodes, by name, in place of that sharing.
+	Pinned map[string][]int
 	// LinkCPUs is how many cores to keep free for the link. It must leave some.
 	LinkCPUs int
 	// Guest asks for cores for a greedy tenant, out of those that verifiers would share.
@@ -83,6 +85,11 @@ func New(config Config) (*Cluster, error) {
 	if config.VerifierCPUs == 0 {
 		sizeVerifiers(c.membersOf(scenario.Verifier), runtime.NumCPU())
 	}
+	for _, m := range c.members {
+		if cpus, pinned := config.Pinned[m.Name]; pinned {
+			m.cpus = cpus
+		}
+	}
 	if err := c.startProxies(); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -102,7 +109,7 @@ func (m *member) arguments(config *Config) []string {
 	case scenario.Verifier:
 		args = append(args, "--listen-websocket", m.listen(portSecond))
 	}
-	if ip, ok := m.source(); ok {
+	if ip, ok := m.SourceIP(); ok {
 		args = append(args, "--source-ip", ip.String())
 	}
 	return args
@@ -139,7 +146,8 @@ func (c *Cluster) Nodes() Layout {
 	return nodes
 }
 
-// Start starts the replicas and coordinators here. Join starts the verifiers.
+// Start starts the replicas and coordinators here. Join starts the verifiers. A node whose credentials the
+// installation lacks is left for the caller to play.
 func (c *Cluster) Start(in *Installation) error {
 	return c.each("", func(m *member) error {
 		files, ok := in.Credentials[m.Name]

@@ -21,7 +21,7 @@ func (c *Cluster) shareCPUs() error {
 	if c.config.VerifierCPUs == 0 && c.config.CoordinatorCPUs == 0 && c.config.LinkCPUs == 0 {
 		return nil
 	}
-	cpus, err := usableCPUs()
+	cpus, err := UsableCPUs()
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,12 @@ func (c *Cluster) KeepToSpareCPUs() error {
 	if c.spareCPUs == nil {
 		return nil
 	}
-	return eachThread(os.Getpid(), "choosing cores", func(id int) error { return unix.SchedSetaffinity(id, cpuSet(c.spareCPUs)) })
+	return Pin(os.Getpid(), c.spareCPUs)
+}
+
+// Pin moves every thread of a process to those cores.
+func Pin(pid int, cpus []int) error {
+	return eachThread(pid, "choosing cores", func(id int) error { return unix.SchedSetaffinity(id, cpuSet(cpus)) })
 }
 
 // giveWaySteps leave each thread a sixth of its weight.
@@ -198,8 +203,8 @@ func cpuSet(cpus []int) *unix.CPUSet {
 	return set
 }
 
-// usableCPUs lists the cores that the lab may use.
-func usableCPUs() ([]int, error) {
+// UsableCPUs lists the cores that the lab may use.
+func UsableCPUs() ([]int, error) {
 	var set unix.CPUSet
 	if err := unix.SchedGetaffinity(os.Getpid(), &set); err != nil {
 		return nil, err

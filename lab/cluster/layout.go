@@ -223,8 +223,8 @@ func (n Node) heartbeats() string {
 	return n.public(portSecond)
 }
 
-// source returns the address that the node's connections come from, unless that is left to the kernel.
-func (n Node) source() (netip.Addr, bool) {
+// SourceIP returns the address that the node's connections come from, unless that is left to the kernel.
+func (n Node) SourceIP() (netip.Addr, bool) {
 	if n.Source.IsValid() {
 		return n.Source, true
 	}

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"regioncheck/lab/link"
 	"regioncheck/lab/run/scenario"
 )
@@ -111,7 +109,7 @@ func (c *Cluster) startProxy(ports []proxiedPort) error {
 	if _, err := p.Do(&proxyOrder{Setup: setup}); err != nil || c.proxyCPUs == nil {
 		return err
 	}
-	return eachThread(p.PID(), "choosing cores", func(id int) error { return unix.SchedSetaffinity(id, cpuSet(c.proxyCPUs)) })
+	return Pin(p.PID(), c.proxyCPUs)
 }
 
 // proxiedPorts lists what this host's proxies serve.

@@ -19,11 +19,14 @@ type Usage struct {
 	Memory, PeakMemory int64
 }
 
-// Processes returns the ids of a running node's process, and then of its descendants.
+// Processes returns the ids of a running node's process, and then of its descendants. A node that is down has none.
 func (c *Cluster) Processes(node string) []int {
 	m := c.member(node)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.process == nil {
+		return nil
+	}
 	return family(m.process.cmd.Process.Pid)
 }
 

@@ -171,7 +171,7 @@ func (c *crowd) prover(m member) Prover {
 	p.Region = h.id
 	p.P256 = rng.Float64() < c.stream.P256
 	if c.stream.Tenants > 0 {
-		p.Tenant = c.stream.TenantName(zipfAt(c.place(m), c.stream.Tenants, 1))
+		p.Tenant = c.stream.TenantName(ZipfAt(c.place(m), c.stream.Tenants, 1))
 	}
 	return p
 }
@@ -187,10 +187,10 @@ func (h *home) trueSite(rng *rand.Rand) geo.Point {
 
 // zipf draws a rank from 1 to n, with chances in proportion to the area under x^-skew from rank-½ to rank+½.
 // The standard library's needs a skew above 1.
-func zipf(rng *rand.Rand, n int, skew float64) int { return zipfAt(rng.Float64(), n, skew) }
+func zipf(rng *rand.Rand, n int, skew float64) int { return ZipfAt(rng.Float64(), n, skew) }
 
-// zipfAt returns the rank at the quantile u.
-func zipfAt(u float64, n int, skew float64) int {
+// ZipfAt returns the rank, from 1 to n, at the quantile u of a Zipf distribution.
+func ZipfAt(u float64, n int, skew float64) int {
 	low, high := 0.5, float64(n)+0.5
 	x := low * math.Pow(high/low, u)
 	if e := 1 - skew; math.Abs(e) > 1e-9 {

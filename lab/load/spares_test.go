@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/lab/load/keys"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/lab/check/history"
+	"regioncheck/lab/load/keys"
 )
 
 // behind holds a station's replies back until it is written to again.

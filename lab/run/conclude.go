@@ -63,7 +63,7 @@ func hear[T any](ctx context.Context, l *leader, host string, f fact[T]) (value 
 	}
 	ctx, cancel := l.within(ctx, 0)
 	defer cancel()
-	value, err := f.await(ctx, l.board)
+	value, err := f.Await(ctx, l.board)
 	if err != nil {
 		l.lost.Store(host, true)
 		l.found.Add(history.HostLost, "%s: %v", host, err)
@@ -74,7 +74,7 @@ func hear[T any](ctx context.Context, l *leader, host string, f fact[T]) (value 
 // hearAll returns a fact of each of the hosts, with the zero value for those that are lost.
 func hearAll[T any](ctx context.Context, l *leader, hosts []Host, f fact[T]) []T {
 	values := make([]T, len(hosts))
-	parallel.AtMost(len(hosts), hosts, func(i int, h *Host) { values[i], _ = hear(ctx, l, h.Name, f.of(h.Name)) })
+	parallel.AtMost(len(hosts), hosts, func(i int, h *Host) { values[i], _ = hear(ctx, l, h.Name, f.Of(h.Name)) })
 	return values
 }
 

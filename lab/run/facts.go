@@ -1,14 +1,7 @@
 package run
 
 import (
-	"bytes"
-	"context"
-	"encoding/gob"
-	"errors"
-	"fmt"
 	"time"
-
-	"github.com/klauspost/compress/s2"
 
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/bulletin"
@@ -16,7 +9,7 @@ import (
 )
 
 // A fact is one thing that hosts tell each other on the board.
-type fact[T any] string
+type fact[T any] = bulletin.Fact[T]
 
 // The facts, in the order that they are posted. Those that take a subject are posted once for each.
 const (
@@ -54,51 +47,4 @@ type result struct {
 	report.Readings
 	Broken []history.Violation
 	Cores  int
-}
-
-// envelope carries a fact, or why there is none.
-type envelope[T any] struct {
-	Value   T
-	Failure string
-}
-
-func (f fact[T]) of(subject any) fact[T] { return fact[T](fmt.Sprint(f, " ", subject)) }
-
-// post tells the other hosts a value, or that failure kept this one from it. It returns failure too.
-func (f fact[T]) post(ctx context.Context, board bulletin.Board, value T, failure error) error {
-	packed, err := pack(value, failure)
-	if err == nil {
-		err = board.Post(ctx, string(f), packed)
-	}
-	return errors.Join(failure, err)
-}
-
-func (f fact[T]) await(ctx context.Context, board bulletin.Board) (none T, _ error) {
-	packed, err := board.Await(ctx, string(f))
-	if err != nil {
-		return none, fmt.Errorf("waiting for %q: %w", string(f), err)
-	}
-	return unpack[T](packed)
-}
-
-func pack[T any](value T, failure error) ([]byte, error) {
-	e := envelope[T]{Value: value}
-	if failure != nil {
-		e.Failure = failure.Error()
-	}
-	var plain bytes.Buffer
-	err := gob.NewEncoder(&plain).Encode(&e)
-	return s2.Encode(nil, plain.Bytes()), err
-}
-
-func unpack[T any](packed []byte) (T, error) {
-	var e envelope[T]
-	plain, err := s2.Decode(nil, packed)
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(plain)).Decode(&e)
-	}
-	if err == nil && e.Failure != "" {
-		err = errors.New(e.Failure)
-	}
-	return e.Value, err
 }

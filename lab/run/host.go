@@ -143,16 +143,16 @@ func (h *host) within(ctx context.Context, extra time.Duration) (context.Context
 
 // prepare starts the verifiers and the link, and returns when the load starts.
 func (h *host) prepare(ctx context.Context) (start time.Time, err error) {
-	w, err := factWelcome.await(ctx, h.board)
+	w, err := factWelcome.Await(ctx, h.board)
 	if err != nil {
 		return start, err
 	}
 	readying, cancel := h.within(ctx, 0)
 	defer cancel()
-	if err := factReady.of(h.Name).post(ctx, h.board, true, h.getReady(readying, w)); err != nil {
+	if err := factReady.Of(h.Name).Post(ctx, h.board, true, h.getReady(readying, w)); err != nil {
 		return start, err
 	}
-	after, err := factStart.await(ctx, h.board)
+	after, err := factStart.Await(ctx, h.board)
 	return h.epoch.Add(after), err
 }
 
@@ -238,18 +238,18 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 		h.found.AddEach(history.FaultNotDone, err)
 	})
 	if h.Load {
-		if err := factPlayed.of(h.Name).post(ctx, h.board, true, h.playLoad(ctx, start, healed)); err != nil {
+		if err := factPlayed.Of(h.Name).Post(ctx, h.board, true, h.playLoad(ctx, start, healed)); err != nil {
 			return err
 		}
 	}
 	<-healed
-	if _, err := factQuiet.await(ctx, h.board); err != nil {
+	if _, err := factQuiet.Await(ctx, h.board); err != nil {
 		return err
 	}
 	// Clocks drift, and the most that this one did is the change in its epoch.
 	epoch, doubt, err := h.board.Epoch(ctx)
 	h.account.Doubt = max(h.account.Doubt, doubt+epoch.Sub(h.epoch).Abs())
-	return factAccount.of(h.Name).post(ctx, h.board, h.account, err)
+	return factAccount.Of(h.Name).Post(ctx, h.board, h.account, err)
 }
 
 // close stops all that the host started, and completes its result.

@@ -64,11 +64,11 @@ type leader struct {
 
 func (l *leader) lead(ctx context.Context) (*report.Report, error) {
 	runID := rand.Text()[:8]
-	err := errors.Join(factRun.post(ctx, l.board, runID, nil), l.open(runID))
+	err := errors.Join(factRun.Post(ctx, l.board, runID, nil), l.open(runID))
 	if err == nil {
 		err = l.conduct(ctx)
 	}
-	err = factEnd.post(ctx, l.board, true, err)
+	err = factEnd.Post(ctx, l.board, true, err)
 	for _, a := range l.auditors {
 		a.Close()
 	}
@@ -106,7 +106,7 @@ func (l *leader) conduct(ctx context.Context) error {
 	chooser := &faults.Chooser{Scenario: l.Scenario, Layout: l.Layout, Leader: l.findLeader, Work: l.fleet.Exchanges}
 	victims := func(ctx context.Context, n int) ([]string, error) {
 		names, err := chooser.Victims(ctx, n)
-		return names, factVictims.of(n).post(ctx, l.board, names, err)
+		return names, factVictims.Of(n).Post(ctx, l.board, names, err)
 	}
 	playing, playingCtx := errgroup.WithContext(ctx)
 	playing.Go(func() error { return l.play(playingCtx, start, victims) })
@@ -196,7 +196,7 @@ func (l *leader) welcome(ctx context.Context) error {
 			return fmt.Errorf("setting up the greedy tenant: %w", err)
 		}
 	}
-	return factWelcome.post(ctx, l.board, w, nil)
+	return factWelcome.Post(ctx, l.board, w, nil)
 }
 
 // giveTheWord sets the start once every host is ready, and every coordinator hears every verifier.
@@ -213,7 +213,7 @@ func (l *leader) giveTheWord(ctx context.Context) error {
 	if len(l.Hosts) > 1 {
 		after += hostsHeadStart
 	}
-	return factStart.post(ctx, l.board, after, nil)
+	return factStart.Post(ctx, l.board, after, nil)
 }
 
 // hearFrom waits until each of the hosts has posted a fact, or one has failed.
@@ -221,7 +221,7 @@ func (l *leader) hearFrom(ctx context.Context, hosts []Host, f fact[bool]) error
 	all, ctx := errgroup.WithContext(ctx)
 	for _, h := range hosts {
 		all.Go(func() error {
-			_, err := f.of(h.Name).await(ctx, l.board)
+			_, err := f.Of(h.Name).Await(ctx, l.board)
 			if err != nil && h != l.Host {
 				return fmt.Errorf("%s: %w", h.Name, err)
 			}
@@ -258,5 +258,5 @@ func (l *leader) watch(ctx context.Context, start time.Time) error {
 	for _, tenant := range reads {
 		l.reads = append(l.reads, tenant...)
 	}
-	return factQuiet.post(ctx, l.board, true, err)
+	return factQuiet.Post(ctx, l.board, true, err)
 }

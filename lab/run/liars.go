@@ -21,7 +21,7 @@ func (s lyingStage) Injure(action scenario.Action, node string) (here bool) {
 	if action != scenario.Lie {
 		return s.Stage.Injure(action, node)
 	}
-	h, fact := s.host, factSecret.of(node)
+	h, fact := s.host, factSecret.Of(node)
 	dir, here := h.cluster.CredentialsDir(node)
 	if here {
 		var secret []byte
@@ -29,10 +29,10 @@ func (s lyingStage) Injure(action scenario.Action, node string) (here bool) {
 		if err == nil {
 			secret = state.Secrets[0]
 		}
-		h.found.AddEach(history.FaultNotDone, fact.post(s.ctx, h.board, secret, err))
+		h.found.AddEach(history.FaultNotDone, fact.Post(s.ctx, h.board, secret, err))
 	}
 	if h.Load {
-		secret, err := fact.await(s.ctx, h.board)
+		secret, err := fact.Await(s.ctx, h.board)
 		if h.found.AddEach(history.FaultNotDone, err); err == nil {
 			h.generator.SetLiar(node, credentials.ReportSigner(secret))
 		}

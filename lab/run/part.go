@@ -41,7 +41,7 @@ func Split(ctx context.Context, program string, plan *Plan, hosts string, firstP
 	if err != nil {
 		return err
 	}
-	boardKey, err := newBoardKey()
+	boardKey, err := NewBoardKey()
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,8 @@ func Split(ctx context.Context, program string, plan *Plan, hosts string, firstP
 	return parts.Write(dir)
 }
 
-func newBoardKey() (cluster.Files, error) {
+// NewBoardKey makes the credentials that a run's hosts share.
+func NewBoardKey() (cluster.Files, error) {
 	authority, err := identity.NewAuthority()
 	if err != nil {
 		return nil, err
@@ -83,13 +84,14 @@ func newBoardKey() (cluster.Files, error) {
 	return cluster.ReadFiles(dir)
 }
 
-func (p *Part) boardIdentity() (*identity.Identity, error) {
+// BoardIdentity opens what NewBoardKey made.
+func BoardIdentity(key cluster.Files) (*identity.Identity, error) {
 	dir, err := os.MkdirTemp("", "regionlab-board-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	if err := p.BoardKey.Write(dir); err != nil {
+	if err := key.Write(dir); err != nil {
 		return nil, err
 	}
 	return identity.Load(dir)
@@ -117,7 +119,7 @@ func (p *Part) Leads() bool { return p.index() == 0 }
 
 // Lead plays the first host's part, and writes the results of the whole run.
 func (p *Part) Lead(ctx context.Context, options Options) (*report.Report, error) {
-	id, err := p.boardIdentity()
+	id, err := BoardIdentity(p.BoardKey)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +134,7 @@ func (p *Part) Lead(ctx context.Context, options Options) (*report.Report, error
 
 // Follow plays another host's part, and hands what it saw to the first.
 func (p *Part) Follow(ctx context.Context, options Options) error {
-	id, err := p.boardIdentity()
+	id, err := BoardIdentity(p.BoardKey)
 	if err != nil {
 		return err
 	}

@@ -66,11 +66,11 @@ func (s *spool) write(ctx context.Context, start time.Time) (checks int, err err
 		next.Checks = s.swap(next.Checks)
 		checks += len(next.Checks)
 		var packed []byte
-		if packed, err = pack(next, nil); err == nil {
+		if packed, err = bulletin.Pack(next, nil); err == nil {
 			err = os.WriteFile(s.path(second), packed, 0o600)
 		}
 		clear(next.Checks)
-		err = factWritten.of(second).post(ctx, s.written, next.Last, err)
+		err = factWritten.Of(second).Post(ctx, s.written, next.Last, err)
 	}
 	return checks, err
 }
@@ -78,17 +78,17 @@ func (s *spool) write(ctx context.Context, start time.Time) (checks int, err err
 // handOver posts each of a host's sheets once it is wanted.
 func (s *spool) handOver(ctx context.Context, board bulletin.Board, host string) error {
 	for second, last := 0, false; !last; second++ {
-		_, err := factWanted.of(second).await(ctx, board)
+		_, err := factWanted.Of(second).Await(ctx, board)
 		if err != nil {
 			return err
 		}
 		var packed []byte
-		if last, err = factWritten.of(second).await(ctx, s.written); err == nil {
+		if last, err = factWritten.Of(second).Await(ctx, s.written); err == nil {
 			packed, err = os.ReadFile(s.path(second))
 		}
-		name := factSheet.of(host).of(second)
+		name := factSheet.Of(host).Of(second)
 		if err != nil {
-			return name.post(ctx, board, sheet{}, err)
+			return name.Post(ctx, board, sheet{}, err)
 		}
 		if err := errors.Join(board.Post(ctx, string(name), packed), os.Remove(s.path(second))); err != nil {
 			return err
@@ -132,9 +132,9 @@ func (h *host) openSpool() error {
 func (l *leader) collect(ctx context.Context) iter.Seq[[]history.Check] {
 	return func(yield func([]history.Check) bool) {
 		hosts := l.loadHosts()
-		_ = factWanted.of(0).post(ctx, l.board, true, nil) // The leader's own board never fails.
+		_ = factWanted.Of(0).Post(ctx, l.board, true, nil) // The leader's own board never fails.
 		for second := 0; len(hosts) > 0 && ctx.Err() == nil; second++ {
-			_ = factWanted.of(second+1).post(ctx, l.board, true, nil)
+			_ = factWanted.Of(second+1).Post(ctx, l.board, true, nil)
 			sheets := make([]sheet, len(hosts))
 			parallel.AtMost(len(hosts), hosts, func(i int, h *Host) { sheets[i] = l.takeSheet(ctx, h.Name, second) })
 			var checks []history.Check
@@ -155,7 +155,7 @@ func (l *leader) collect(ctx context.Context) iter.Seq[[]history.Check] {
 
 // takeSheet takes a sheet off the board. A host that is lost has no more.
 func (l *leader) takeSheet(ctx context.Context, host string, second int) sheet {
-	name := factSheet.of(host).of(second)
+	name := factSheet.Of(host).Of(second)
 	s, ok := hear(ctx, l, host, name)
 	_ = l.board.Post(ctx, string(name), nil)
 	s.Last = s.Last || !ok

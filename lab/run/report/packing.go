@@ -17,6 +17,8 @@ type PackingSample struct {
 	Unpacked int `json:"unpacked"`
 	Packs    int `json:"packs"`
 	Archived int `json:"archived"`
+	// Unindexed counts the archived packs that the search index lacks.
+	Unindexed int `json:"unindexed"`
 	// ArchiveWait is how many seconds a pack has waited for the archive.
 	ArchiveWait int `json:"archive_wait_seconds"`
 	// BackupAgeMs is how far the backup in the archive is behind the log.
@@ -34,6 +36,7 @@ func ReadPacking(metrics []byte, archives bool) PackingSample {
 	}
 	gauge := func(name string) int { return int(exact(name)) }
 	s := PackingSample{Unpacked: gauge("unpacked_verdicts"), Packs: gauge("packs"), Archived: gauge("archived_packs"), ArchiveWait: gauge("archive_wait_seconds")}
+	s.Unindexed = gauge("unindexed_packs")
 	s.BackupAgeMs = int(1000 * exact("backup_age_seconds"))
 	s.Busy = gauge("packing") > 0 || archives && s.Archived < s.Packs
 	return s
@@ -47,6 +50,7 @@ func (l *PackingLog) Add(second int, s PackingSample) { grown(l, second).raise(s
 
 func (s *PackingSample) raise(to PackingSample) {
 	s.Busy = s.Busy || to.Busy
+	s.Unindexed = max(s.Unindexed, to.Unindexed)
 	s.Unpacked = max(s.Unpacked, to.Unpacked)
 	s.Packs = max(s.Packs, to.Packs)
 	s.Archived = max(s.Archived, to.Archived)

@@ -23,8 +23,8 @@ import (
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/protocol/record"
 	"regioncheck/lab/cluster"
+	"regioncheck/lab/study/verdicts"
 )
 
 // There is a client for each of three coordinators.
@@ -36,8 +36,7 @@ var names = []string{"a", "b", "c", "d", "e"}
 
 type bench struct {
 	options
-	records  []*record.Record
-	signers  map[string]*quickSigner // by verifier
+	verdicts *verdicts.Maker
 	addrs    []string
 	replicas map[string]*exec.Cmd
 	clients  []*ledger.Client

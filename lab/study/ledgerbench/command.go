@@ -1,4 +1,4 @@
-// Package ledgerbench measures the ledger alone: replica processes on real disks and mutual TLS, driven through the real client.
+// Package ledgerbench measures the ledger's upkeep: replica processes on real disks and mutual TLS, driven through the real client.
 package ledgerbench
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/study/verdicts"
 )
 
 type options struct {
@@ -28,10 +29,10 @@ func Command() *cobra.Command {
 	var serve string
 	command := &cobra.Command{
 		Use:   "ledger --dir FOLDER STEP...",
-		Short: "Measure the ledger alone",
-		Long: `Measure the replicas, driven through the real client. Under .ci/archive they archive their packs. The steps run in order:
+		Short: "Measure the ledger's packing, purges, rebuilds and restores",
+		Long: `Measure the replicas' upkeep, driven through the real client. "regionlab herd" measures their saves.
+Under .ci/archive they archive their packs. The steps run in order:
 
-  rate:N:TIME  saves N verdicts a second without waiting for answers; with 0, as many as it can
   fill:N       saves as fast as it can on two replicas until N are stored
   settle       waits until packing and archiving have caught up, and gives the sizes
   rebuild      empties a follower's folder, and times its catching up under load
@@ -40,7 +41,7 @@ func Command() *cobra.Command {
   catalog:N    adds N MiB to the catalog
   drop:N       for 15 s, asks for N inclusion proofs a second and drops each after 50 ms
   recover      kills the replicas, and times a restore from the archive; it must be last`,
-		Example: "  regionlab ledger --dir /var/tmp/bench --window 1024 --pack-at-peak rate:18000:60s rate:18000:60s",
+		Example: "  regionlab ledger --dir /var/tmp/bench --window 1024 --pack-at-peak fill:2000000 settle erase:10 purge",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
@@ -77,10 +78,9 @@ func run(ctx context.Context, o options, steps []string) error {
 	defer os.RemoveAll(o.dir)
 	b := &bench{options: o}
 	defer b.stop()
-	if o.nodes != "" {
-		if err := b.loadRecords(); err != nil {
-			return err
-		}
+	var err error
+	if b.verdicts, err = verdicts.NewMaker(o.nodes, o.bodySize); err != nil {
+		return err
 	}
 	if err := b.start(ctx); err != nil {
 		return err
@@ -114,13 +114,6 @@ func (b *bench) step(ctx context.Context, words []string) error {
 			return err
 		}
 		return b.measure(ctx, 0, func() error { return b.fill(ctx, goal) })
-	case len(words) == 3 && words[0] == "rate":
-		rate, badRate := strconv.Atoi(words[1])
-		lasting, badTime := time.ParseDuration(words[2])
-		if err := errors.Join(badRate, badTime); err != nil {
-			return err
-		}
-		return b.measure(ctx, rate, func() error { return sleep.For(ctx, lasting) })
 	}
 	return errors.New("no such step")
 }

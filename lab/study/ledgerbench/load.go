@@ -3,7 +3,6 @@ package ledgerbench
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -33,21 +32,13 @@ type tally struct {
 }
 
 // propose returns a new verdict for a client to save.
-func (b *bench) propose(c *ledger.Client, body []byte) ledger.Proposal {
-	// A challenge is a little older than its verdict.
-	at := c.Now()
-	issued := at.Ms - rand.Int64N(50)
-	p := ledger.Proposal{Tenant: tenant, Subject: "bettor-" + strconv.Itoa(rand.IntN(subjects)), Epoch: at.Epoch, ExpiresMs: issued + 30_000, Body: body}
+func (b *bench) propose(c *ledger.Client) ledger.Proposal {
+	owner, at := tenant, c.Now()
 	if b.reader && rand.IntN(100) == 0 {
-		p.Tenant = neighbour
+		owner = neighbour
 	}
-	binary.BigEndian.PutUint64(p.ID[:], uint64(issued)<<16|rand.Uint64N(1<<16))
-	binary.BigEndian.PutUint64(p.ID[8:], rand.Uint64())
-	binary.BigEndian.PutUint64(p.ID[16:], rand.Uint64())
-	if b.records != nil {
-		b.useRecord(&p, issued)
-	}
-	return p
+	at.Ms -= rand.Int64N(50) // A challenge is a little older than its verdict.
+	return b.verdicts.Propose(at, owner, "bettor-"+strconv.Itoa(rand.IntN(subjects)))
 }
 
 // note counts each wait from when the save was due, so that a late generator counts too.
@@ -63,9 +54,6 @@ func (t *tally) note(due []time.Time, results []ledger.Result) {
 
 // load saves at a rate, or at full speed if that is 0, until stop closes.
 func (b *bench) load(rate int, stop <-chan struct{}, t *tally) {
-	noise := make([]byte, 16<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // never fails
-	body := func() []byte { return noise[rand.IntN(len(noise)-b.bodySize):][:b.bodySize] }
 	stopped := func() bool {
 		select {
 		case <-stop:
@@ -79,7 +67,7 @@ func (b *bench) load(rate int, stop <-chan struct{}, t *tally) {
 	save := func(c *ledger.Client, due []time.Time, done func()) {
 		proposals := make([]ledger.Proposal, len(due))
 		for i := range proposals {
-			proposals[i] = b.propose(c, body())
+			proposals[i] = b.propose(c)
 		}
 		saving.Add(1)
 		c.Submit(proposals, func(results []ledger.Result) {

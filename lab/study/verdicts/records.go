@@ -1,9 +1,7 @@
-package ledgerbench
+package verdicts
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -19,24 +17,24 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
-	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/lab/load/keys"
 )
 
 // loadRecords reads the verifiers' keys, and the verdicts in a replica's log.
-func (b *bench) loadRecords() error {
-	folders, _ := filepath.Glob(filepath.Join(b.nodes, "*", "credentials")) // with none there are no verdicts
+func (m *Maker) loadRecords(nodes string) error {
+	folders, _ := filepath.Glob(filepath.Join(nodes, "*", "credentials")) // with none there are no verdicts
 	var dir string
-	b.signers = map[string]*quickSigner{}
+	m.signers = map[string]keys.Signer{}
 	for _, folder := range folders {
 		switch id, state, err := credentials.Load(folder); {
 		case err != nil:
 			return err
 		case id.Role == identity.Verifier:
-			b.signers[id.Name] = newQuickSigner(state.Secrets[0])
+			m.signers[id.Name] = keys.FromSeed(state.Secrets[0])
 		case id.Role == identity.Ledger:
 			dir = filepath.Join(filepath.Dir(folder), "data", "log")
 		}
@@ -54,19 +52,19 @@ func (b *bench) loadRecords() error {
 			if err != nil {
 				return err
 			}
-			b.records, rest = append(b.records, rec), rest[size:]
+			m.records, rest = append(m.records, rec), rest[size:]
 		}
 		return nil
 	})
-	if err == nil && len(b.records) == 0 {
-		return fmt.Errorf("%s has no verdicts", b.nodes)
+	if err == nil && len(m.records) == 0 {
+		return fmt.Errorf("%s has no verdicts", nodes)
 	}
 	return err
 }
 
 // useRecord gives a proposal one of the records, under a new challenge, for which its verifiers sign again.
-func (b *bench) useRecord(p *ledger.Proposal, issuedMs int64) {
-	rec := *b.records[rand.IntN(len(b.records))]
+func (m *Maker) useRecord(p *ledger.Proposal, issuedMs int64) {
+	rec := *m.records[rand.IntN(len(m.records))]
 	terms := rec.Challenge.Terms
 	terms.Picks = slices.Clone(terms.Picks)
 	for i := range terms.Picks {
@@ -76,9 +74,9 @@ func (b *bench) useRecord(p *ledger.Proposal, issuedMs int64) {
 	binary.BigEndian.PutUint64(terms.Random[:], rand.Uint64())
 	rec.Challenge = challenge.New(terms)
 	rec.Measurements = slices.Clone(rec.Measurements)
-	for m, report := range signedReports(&rec) {
-		report.Signature = b.signers[report.Verifier].sign(report.AppendSigned(nil, rec.Challenge.ID, terms.SubjectKey))
-		m.Report = report.Append(nil)
+	for measurement, report := range signedReports(&rec) {
+		report.Signature = m.signers[report.Verifier].Sign(report.AppendSigned(nil, rec.Challenge.ID, terms.SubjectKey))
+		measurement.Report = report.Append(nil)
 	}
 	p.ID, p.Body = rec.Challenge.ID, rec.Encode()
 }
@@ -92,50 +90,4 @@ func signedReports(rec *record.Record) iter.Seq2[*record.Measurement, wire.Repor
 			}
 		}
 	}
-}
-
-// packed counts the verdicts that have left a replica's log.
-func (b *bench) packed(replica string) uint64 {
-	snap, err := store.ReadSnapshot(vfs.Default, filepath.Join(b.dir, replica))
-	if err != nil {
-		return 0
-	}
-	return snap.Verdicts
-}
-
-// printSizes gives those of the first replica.
-func (b *bench) printSizes(ctx context.Context) error {
-	snap, err := store.ReadSnapshot(vfs.Default, filepath.Join(b.dir, names[0]))
-	if err != nil {
-		return err
-	}
-	var packed uint64
-	for _, info := range snap.Packs {
-		packed += info.Bytes
-	}
-	status, err := b.clients[0].Status(ctx)
-	if err == nil {
-		fmt.Printf("  %d verdicts are in %d packs (%d archived), at %d bytes each; %d MB are on a replica's disk\n",
-			snap.Verdicts, len(snap.Packs), snap.Archived, packed/max(snap.Verdicts, 1), status.Members[0].DiskBytes/1e6)
-	}
-	return err
-}
-
-// settle waits until no replica has packed or archived anything for a while.
-func (b *bench) settle(ctx context.Context) error {
-	var last, sum uint64
-	changed := time.Now()
-	err := await(ctx, func() bool {
-		time.Sleep(time.Second)
-		status, _ := b.clients[0].Status(ctx)
-		last, sum = sum, 0
-		for _, m := range status.Members {
-			sum += m.Packed + m.DiskBytes>>26
-		}
-		if sum != last {
-			changed = time.Now()
-		}
-		return time.Since(changed) > 30*time.Second
-	})
-	return errors.Join(err, b.printSizes(ctx))
 }

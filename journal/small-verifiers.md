@@ -1,0 +1,134 @@
+# Five verifiers with one core each
+
+**These are a model's trials of 0.7.0,** made with throwaway patches and an early form of the driver, on four crowded Xeon cores over loopback. Trust the ratios.
+No lever here is in the product unless a later section says so. \* marks an estimate.
+
+## The problem
+
+With one core each, 0.7.0 missed 54 to 73% of `hot-five` before any fault. A P-256 key, which is what a phone's hardware holds, costs a verifier 3.2 times as much, and the lab hid that because it had none.
+
+## The roofline
+
+| µs an exchange | Saturated | 300 a second | `carry` and `tree` |
+|---|---|---|---|
+| Checking answers | 45 | 86 | 0 |
+| Signing | 18 | 20 | 4 |
+| Sockets | 18 | 77 | 19 |
+| Engine, waking | 9 | 137 | 9 |
+| **All** | **90** | **320** | **32** |
+
+Checking answers is half of the work. With **`carry`**, a verifier that is over 30% busy signs its two fastest answers into the report unchecked, and the judge checks them, offline too.
+With **`tree`**, eight such reports share one signature.
+
+| One core, offered 25,000 a second, after 32 s | µs, three runs | Thousands served | Three earlier runs, µs |
+|---|---|---|---|
+| 0.7.0 | 69, 70, 74 | 14.5, 14.2, 13.5 | 79, 84, 67 |
+| `carry` | 42, 38, 38 | 23.8, 25.0, 25.1 | 46, 50, 37 |
+| **With `tree`** | **29, 30, 30** | **25.0, 25.2, 25.0** | 35, 32, 28 |
+
+The latest runs checked every report. No round trip was short, and 99% were within 6 µs. One earlier run of `tree` refused 2.7%, for no known cause.
+
+## Each lever alone
+
+Medians of three, each sharing one core with 0.7.0. The idle rows ran in turn.
+
+| Lever | CPU | Price |
+|---|---|---|
+| **`carry`** | **0.49** | Below |
+| **`carry` and `tree`** of 4, 8, 16 | 0.31, **0.28**, 0.27 | 65, 97, 129 B a report |
+| `carry`, and one inversion for many signatures | 0.41 | Casts the library's private type |
+| That inversion alone | 0.94 | The same |
+| `tree` alone | 0.81 | 97 B |
+| No batches (0.7.0 has them) | 1.67 |  |
+| Batches of 128 | 0.96 | Slower reports\* |
+| 64-bit weights | 0.96 | A weaker check |
+| Two probes when busy | 0.95 | 1.3 points confirmed\* |
+| No send stamps | 0.95 | **Trips 105 µs longer** |
+| Idle: blocking in `ppoll` | 0.97 | Within noise |
+| Idle: turns of 4 ms | 0.53 | 4 ms, to save 5% of a core |
+
+Other libraries are slower: ours checks in 48 µs and signs in 20, CIRCL in 60 and 41, and Go's in 68 and 29. `narya-ed25519` uses IFMA, but calls itself alpha and could not be fetched.
+GSO needs one destination. Fewer verifiers would not help either: checks use 4.7, the rule needs 4, and two are in every check.
+
+| Other traffic | 0.7.0 | `carry` and `tree` |
+|---|---|---|
+| **P-256, as phones have** | **3.2: 3,600 a second** | 0.28\*; 18,000 took 58% of a core |
+| 2% bad signatures | 1.27 | 2 µs more, if they decline `carry` |
+| All bad | 2.8 | 0.28 with half bad, half P-256 |
+
+## What carrying costs
+
+| The price, for five reports | 0.7.0 | Carried |
+|---|---|---|
+| Judging, µs | 72 | 218, good or bad; P-256 1,070 |
+| Record, B | 633 | 1,554; 2,040\* with `tree` |
+| Leader's link, four followers, MB/s | 46\* | 112\*; 147\* |
+
+One bad answer discards all of a check's carried reports, as withholding would. Searching for the bad one failed: one cheater in sixteen doubled the judge's time.
+Carrying always, the lab confirmed 89.4% of the provable, as before, and none of seven kinds of cheater. With the judge's check taken out, it confirmed 280 relays. A verifier peaked at 296 MB.
+
+`hot-five --seconds 24`, at its full rate on 32 cores of their own and in turn, ends before its first fault:
+
+| Cores for each verifier | Levers | Missed in a million | p50, ms | Verifiers, µs a check | Coordinators, µs |
+|---|---|---|---|---|---|
+| One | None | 560,058; 544,531; 731,232 | Endless | 633; 611; 821 | 864; 896; 1,377 |
+| One | Both | **3,006; 0; 6,466** | 82; 57; 86 | 222; 207; 229 | 599; 587; 608 |
+| Three | None | 552,132; 752; 5,932 | 2,616; 119; 117 | 630; 551; 570 | 330; 302; 307 |
+| Three | Both | **698,538; 606,363; 654,864** | 4,224; 2,036; 2,264 | 402; 347; 343 | 484; 440; 424 |
+
+With three cores each, about eight are left for coordinators and replicas, and carrying seems to fill them. So the guess that 30% busy is the place to start carrying was wrong.
+Those checks waited for seconds in place of being refused, which was not traced.
+
+## Why `hot-five` confirms so few
+
+| Model, % of the provable |  |
+|---|---|
+| Idle | 98.5 |
+| Over half busy, so no extra probes | 97.4 |
+| And links 30 or 100 µs late | 93.5, 84.1 |
+| Without cpr-1, slc-1, ict-1 | 96, 100, 55 |
+| Without den-1: no anchor | 0 |
+| The same, waiving `anchor` | 0 |
+| The same, waiving `survive_liar` too | 99.7 |
+| Without abq-1: not surrounded | 0 |
+
+The rule causes it, and the rule is right: four discs locate the prover, but one liar or copied keys could then pass. The report misled too. It counted as provable the checks that needed a verifier
+which was down, so den-1's three seconds capped the figure at 91%. Load and 30 µs of lateness would explain 85%\*, and the 70% once seen came from an overloaded run.
+A sixth verifier, in Colorado Springs, took the lab from 89.4 to 99.4%, and den-1's outage from 0 to 98.9%. A seventh, in Farmington, would cover abq-1\*.
+
+## Other flows, which were left alone
+
+A model of `three-sites` with the real picker and no queues, in ms at p50/p99. The lab is 13/7 slower. *Ahead* means that the prover already holds a challenge, and starts as it sends the bet.
+
+| Flow | Wait | Ahead | Packets | CPU, µs\* | Lines\* |
+|---|---|---|---|---|---|
+| 0.7.0 | 35/87 | **28/60** | 49 | +100 if unused | 0 |
+| A majority 2 ms away, in one region | 27/79 | 20/52 | 49 | 0 | 0 |
+| Two probes; 5 points fewer confirmed | 34/87 | 28/59 | 43 | −90 | 5 |
+| 1. Prover submits, three sites | 34/87 | 27/59 | 61\* | +450 | 900 |
+| 1. With coordinators in Denver | 34/72 | 27/51 | 61\* | +450 | 900 |
+| 2. Verifiers report, then are called | 33/83 | 27/58 | 54 | +140 | 1,500 |
+| 3. Called only if old, at best | 26/56 | 20/40 | 44 | −140 | 1,700 |
+| 4. Submitting through the verifiers | 29/62 | 23/49 | 49 | +60 | 1,500 |
+| 5. A cell and a backend in Denver | 35/56 | 28/51 | 49 | 0 | 0 |
+
+|  | Promises | Failover with 50,000 | Tenant |
+|---|---|---|---|
+| Ahead | Kept | Unchanged | Must name the context early. Challenges reserve saves, 25,000 at a coordinator, so hold them briefly |
+| 1 | Kept | Provers resubmit, and backends must subscribe again | Relays no reports, but needs a stream and public coordinators |
+| 2 | Kept | Coordinators hold checks, so submitting must stay as a fallback | As 1, with private coordinators |
+| 3 | **Weakened**: the first verifier can stop, 7/22 ms before the last signs | As 2 | As 2 |
+| 4 | **Weakened**: only a verifier's clock dates its sign of life | As 2 | As 2 |
+| 5 | Kept, in each cell | Unchanged | Two backends and audit logs |
+
+One probe for far verifiers gives 33/84, and loses the guard against a paused clock. No single change reaches a p99 of 50. Coordinators in Denver, challenges ahead and a near majority together give 19/43.
+Bettors would hardly notice: on `broadband` 0.7.0 gives 140/279, and Denver coordinators with challenges ahead 113/189. On `mobile` those are 286/456 and 232/357.
+There two probes save 20 and 52 ms at p50, for bounds that are 8 and 6% wider.
+
+## The driver, and the lab
+
+`regionlab verifier` ([how to use it](../docs/lab/studies.md#a-verifier)) loads any release's real program, where the trials needed a test binary. The package's `BenchmarkServe` could not be the driver:
+it too needs the test binary, and its provers cost four times what the verifier does. A first run of 0.7.0 on crowded cores served 11,700 exchanges a second, and 3,400 with P-256, which agrees with the trials.
+
+The lab now has P-256 provers, the scenario `hot-five-small`, and a confirmed share that leaves out the checks which needed a verifier that was down.
+At a fiftieth of its rate, through its first two faults, that scenario confirmed 88.2% of the provable, and 97.3% counted the second way.

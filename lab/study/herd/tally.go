@@ -1,0 +1,101 @@
+package herd
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"regioncheck/internal/coordinator/admit"
+)
+
+// A second sums up the checks that were asked for in it. Only Saved goes by when the verdict came.
+type second struct {
+	Asked, Refused, InTime, Saved int
+	// Waits counts the verdicts by their milliseconds from the ask, rounded up.
+	Waits map[int]int
+}
+
+func (s *second) merge(other *second) {
+	s.Asked += other.Asked
+	s.Refused += other.Refused
+	s.InTime += other.InTime
+	s.Saved += other.Saved
+	addCounts(s.Waits, other.Waits)
+}
+
+func addCounts[K comparable](to, from map[K]int) {
+	for key, count := range from {
+		to[key] += count
+	}
+}
+
+// missedPerMillion rounds up, as it counts failures.
+func (s *second) missedPerMillion() int {
+	return (1_000_000*(s.Asked-s.InTime) + s.Asked - 1) / max(1, s.Asked)
+}
+
+// waitMs is the wait that a share of the verdicts came within.
+func (s *second) waitMs(share float64) (ms int) {
+	left := 0.0
+	for _, count := range s.Waits {
+		left += share * float64(count)
+	}
+	for _, ms = range slices.Sorted(maps.Keys(s.Waits)) {
+		if left -= float64(s.Waits[ms]); left <= 0 {
+			break
+		}
+	}
+	return ms
+}
+
+// A tally is what some coordinators saw.
+type tally struct {
+	// Seconds has one more than the load, for the verdicts that come after it.
+	Seconds []second
+	// Problems counts refusals and failed saves by their cause.
+	Problems map[string]int
+}
+
+func newTally(length time.Duration) tally {
+	t := tally{Seconds: make([]second, (length+time.Second-1)/time.Second+1), Problems: map[string]int{}}
+	for i := range t.Seconds {
+		t.Seconds[i].Waits = map[int]int{}
+	}
+	return t
+}
+
+func (t *tally) at(when time.Duration) *second {
+	return &t.Seconds[min(int(when/time.Second), len(t.Seconds)-1)]
+}
+
+func (t *tally) asked(at time.Duration, refusal admit.Refusal) {
+	t.at(at).Asked++
+	if refusal.Refused() {
+		t.at(at).Refused++
+		t.Problems["refused: "+string(refusal.Cause)]++
+	}
+}
+
+func (t *tally) saved(k *check, now time.Duration) {
+	t.at(now).Saved++
+	s, wait := t.at(k.asked), now-k.asked
+	s.Waits[int(wait.Milliseconds())+1]++
+	if wait <= k.limit {
+		s.InTime++
+	}
+}
+
+func (t *tally) merge(other *tally) {
+	for i := range other.Seconds {
+		t.Seconds[i].merge(&other.Seconds[i])
+	}
+	addCounts(t.Problems, other.Problems)
+}
+
+func (t *tally) sum(from, to int) *second {
+	sum := &second{Waits: map[int]int{}}
+	for i := from; i < to; i++ {
+		sum.merge(&t.Seconds[i])
+	}
+	return sum
+}
