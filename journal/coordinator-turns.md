@@ -108,3 +108,5 @@ The order of calling, judging, saving and signing did not change. With steps 1 a
 `regionlab coordinator` ([how to use it](../docs/lab/studies.md#a-coordinator)) differs from the trials' form in three ways. Each program gets a cluster of its own, since in a shared one the
 earlier release would keep the later one's formats off. A refused check waits 100 ms before another takes its place: without that, a first run on crowded cores
 met 13,814 refusals beside 8,100 checks, and served fewer when `full` than at 6,000 a second. And the switch for levers and the emulated dealing of regions are gone.
+
+A first run, before any speed work, gave 992 µs at 1,500 a second, and 264 µs at 14,900 a second when full, which agrees with the trials.

@@ -27,10 +27,8 @@ func TestARealCoordinatorConfirmsTheStandInsReports(t *testing.T) {
 		"--cluster-rate", "1000", "--in-flight", "8", "--warm", "100", "--rates", "200,full", "--span", "1s",
 	})
 	require.NoError(t, cmd.ExecuteContext(t.Context()), &out)
-	results := rig.Numbers(out.String())
-	require.Len(t, results, 2, &out)
-	assert.Positive(t, results[0]["confirmed_percent"]+results[1]["confirmed_percent"], &out)
-	assert.Contains(t, out.String(), "verify offline")
+	assert.Len(t, rig.Numbers(out.String()), 2, &out)
+	assert.Contains(t, out.String(), "verify offline: map[CONFIRMED:")
 }
 
 func TestWrongVerdictsAreFound(t *testing.T) {

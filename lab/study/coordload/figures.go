@@ -86,8 +86,9 @@ func (t *tally) figures(before, after reading) string {
 			rig.Each(cpu, t.checks), ms(t.asking, 0.5), ms(t.asking, 0.99), ms(t.submitting, 0.5), ms(t.submitting, 0.99), 100*float64(t.confirmed)/checks,
 			float64(t.reports)/checks, float64(after.calls-before.calls)/checks, float64(after.wakings-before.wakings)/checks)
 	}
+	var refusals []byte
 	for _, code := range slices.Sorted(maps.Keys(t.refusals)) {
-		line += fmt.Sprintf(" refused_%s=%d", code, t.refusals[code])
+		refusals = fmt.Appendf(refusals, " refused_%s=%d", code, t.refusals[code])
 	}
-	return line + fmt.Sprintf(" driver_cores=%.2f stolen_percent=%.0f", (after.own-before.own).Seconds()/seconds, after.ticks.StolenSince(before.ticks))
+	return fmt.Sprintf("%s%s driver_cores=%.2f stolen_percent=%.0f", line, refusals, (after.own-before.own).Seconds()/seconds, after.ticks.StolenSince(before.ticks))
 }

@@ -173,7 +173,7 @@ func (c *coordinator) ask(s stream, at time.Duration) {
 	if s.From == scenario.FromSites {
 		k.limit = 2 * time.Second
 	}
-	slot := c.slot(at + (leastMeasuring+rand.N[time.Duration](mostMeasuring-leastMeasuring))*tick)
+	slot := c.slot(at + leastMeasuring*tick + rand.N((mostMeasuring-leastMeasuring)*tick))
 	*slot = append(*slot, k)
 }
 

@@ -68,9 +68,7 @@ func serveReplica(ctx context.Context, o options, name string, addrs []string) e
 	if err != nil {
 		return err
 	}
-	if bucket != nil { // Backups, slices and the search index need it.
-		id.Version.Hear(version.Newest)
-	}
+	id.Version.Hear(version.Newest)
 	cfg := replica.Config{
 		Identity: id, Dir: filepath.Join(dir, name), Credentials: filepath.Join(dir, name),
 		Listen: members[name], Members: members, Founder: func() bool { return true }, Archive: bucket, PackAtPeak: o.packAtPeak, Window: o.windowMiB << 20,
@@ -110,6 +108,7 @@ func (b *bench) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	id.Version.Hear(version.Newest)
 	for range clients {
 		c := ledger.NewClient(id, b.addrs)
 		context.AfterFunc(ctx, c.Close)
