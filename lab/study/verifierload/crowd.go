@@ -83,7 +83,7 @@ type crowd struct {
 }
 
 func newCrowd(o *options, verifier target, h *holders, from, to time.Time) (*crowd, error) {
-	port, err := stamp.Listen("127.0.0.1:0", 1, 0)
+	port, err := stamp.Listen("127.0.0.1:0", 1, 0, stamp.Host{Vouched: true}) // Only loopback reaches it, and its stamps prove nothing to anyone.
 	if err != nil {
 		return nil, err
 	}
