@@ -40,6 +40,17 @@ When most replicas stop at once, the ledger waits for every voter or a force, an
 
 In return a coordinator's start commits nothing, a coordinator no longer calls the leader ten times a second, and a force needs no coordinator unless verdicts are in doubt.
 
+## A guard that the fence gave
+
+A tester's script copies two replicas of three, and moves a coordinator from the copies to the originals. It had held, because that coordinator carried the fence across. With the proof deleted, both sides returned verdicts.
+
+| Option | Result |
+|---|---|
+| Accept it, since most replicas run twice | It is outside the fault model, but the coordinator can tell |
+| Refuse a leader once most voters have announced a later term | A power cut can take a term that was announced and not yet synced. The coordinator would then refuse a sound ledger. Not built |
+| Refuse runs that were followed by others which reached a later term | Built first, and the script still failed. We had guessed that its copies recover before the coordinator moves. Only a proof had let them |
+| **Refuse while most voters are runs that were followed by others** | Chosen. A process that has ended never comes back, so no fault in the model sets it off. It needs cluster version 4, for a number in each announcement |
+
 ## Beside release 0.7.0
 
 | Its nodes | Need | So |
@@ -51,6 +62,9 @@ In return a coordinator's start commits nothing, a coordinator no longer calls t
 
 The lists that a new leader writes have a member with no process, and a new coordinator checks in with none. Replicas of 0.7.0 give no proof by such a list. So they cannot overlook a node that does not keep the proof's rules.
 While the leader and every coordinator are of 0.7.0, its replicas still go on by proofs.
+
+On real processes under load, with three replicas and two coordinators, seven mixes of the two releases were played, and then the way back. In each, every node restarted under each release's leader, most and all replicas restarted together, coordinators and a replica restarted beside a dead replica, and an old disk started beside one. Members changed in three of the mixes.
+Every coordinator served within 2.5 s whenever all voters answered. All 5,683 returned verdicts were in the log, once each. That was one run.
 
 A list that was only in the reply, and not in the log, would have been less code. But the log's own list would then have gone stale, and a proof could have overlooked a coordinator that was enrolled meanwhile.
 

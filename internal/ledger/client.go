@@ -71,6 +71,8 @@ type server struct {
 	name         string
 	announcement *rpc.Announcement // nil while it is out of reach
 	refounded    bool
+	// runs are those that have answered at this address, in the order in which they were first heard.
+	runs []uint64
 	// heardAt is when its last announcement came, and steadyAt when the last one after a silence did.
 	heardAt, steadyAt time.Time
 }
@@ -167,6 +169,7 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 	if from.name, from.announcement, from.heardAt = name, b, now; lost {
 		c.noteLoss()
 	}
+	from.noteRun()
 	leader := c.chooseLeader()
 	relay := c.chooseRelay(leader, now)
 	if leader != c.leader && relay == nil || relay != c.relay {
@@ -254,6 +257,9 @@ func (c *Client) gaveUp(ctx context.Context) error {
 	defer c.mu.Unlock()
 	if c.absences.held() {
 		return fmt.Errorf("the ledger is back, but no other node has yet shown that it is not rolled back: %w", ctx.Err())
+	}
+	if c.mostAreSuperseded() {
+		return fmt.Errorf("%w: %w", errSuperseded, ctx.Err())
 	}
 	if c.leader != nil || c.relay != nil {
 		return fmt.Errorf("the ledger has not answered: %w", ctx.Err())

@@ -28,14 +28,14 @@ func (c *Client) chooseLeader() (leader *server) {
 	return leader
 }
 
-// replaced reports whether a replica in reach knows of a later history than this one's.
+// replaced reports whether a replica in reach knows of a later history than this one's, or copies have replaced most voters.
 func (c *Client) replaced(old *server) bool {
 	for _, s := range c.servers {
 		if s.announcement != nil && !s.announcement.Excluded && s.announcement.View.History.Replaces(entry.HistoryOf(old.announcement.Term)) {
 			return true
 		}
 	}
-	return false
+	return c.mostAreSuperseded()
 }
 
 // chooseRelay returns the nearest follower that hears a leader which this client does not hear, or cannot send to, or nil.

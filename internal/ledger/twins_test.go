@@ -64,6 +64,42 @@ func TestAReplicasCopyDoesNotVoteBesideIt(t *testing.T) {
 	require.Len(t, readAll(t, c.Client(), ledger.Query{Tenant: "t"}), 2)
 }
 
+func TestACoordinatorThatHasHeardCopiesOfMostReplicasRefusesTheOriginals(t *testing.T) {
+	for name, copied := range map[string]int{"one of three": 1, "two of three": 2} {
+		simtest.Run(t, name, func(t *testing.T) {
+			cluster := ledgertest.Start(t, 3)
+			c, originals := cluster.Client(), cluster.Nodes[:copied]
+			save(t, c, proposal(c, "north", "ann"))
+			var twins []*ledgertest.Node
+			for _, original := range originals {
+				twin := cluster.Twin(original)
+				for _, n := range cluster.Nodes {
+					twin.Part(n, true)
+				}
+				twin.Start()
+				twins = append(twins, twin)
+				original.ShowClients(twin)
+			}
+			time.Sleep(time.Second)
+			for i, original := range originals {
+				original.ShowClients(original)
+				twins[i].Kill()
+			}
+			time.Sleep(time.Second)
+
+			_, err := c.Save(within(t, 5*time.Second), proposal(c, "north", "bob"))
+			if copied == 1 {
+				require.NoError(t, err, "one copy cannot go on")
+				return
+			}
+			require.ErrorContains(t, err, "most replicas run twice")
+			originals[0].Stop()
+			originals[0].Start()
+			save(t, c, proposal(c, "north", "cy"))
+		})
+	}
+}
+
 func TestACoordinatorThatRunsTwiceIsNamed(t *testing.T) {
 	simtest.Test(t, testACoordinatorThatRunsTwiceIsNamed)
 }

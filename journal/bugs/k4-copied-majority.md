@@ -6,7 +6,7 @@
 
 **Cause.** The copies and the third replica hear every voter, so they need no proof. The originals are a majority too.
 
-**Open,** and outside the fault model. In 0.7.0 the tester's script held, since coordinators that reached the copies as they started took up a fence. One that stayed with the originals did not, and the fence went with [the proof](../committed-is-final.md). The copies' side looks like a restart of two replicas beside a dead coordinator, and the other like one dead replica and one dead coordinator. Both must serve.
+**Open,** and outside the fault model. The tester's script holds, since [a coordinator that has heard the copies refuses the originals](../committed-is-final.md#a-guard-that-the-fence-gave). One that stays with the originals does not. The copies' side looks like a restart of two replicas beside a dead coordinator, and the other like one dead replica and one dead coordinator. Both must serve.
 
 With an archive in reach, [the backup stops the copies](rollback-of-every-node.md) if it has a verdict that they lack when they start. It does not stop copies that start at once.
 

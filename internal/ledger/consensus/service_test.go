@@ -141,7 +141,7 @@ func (s *service) followers(leader *machine) (names string) {
 }
 
 // betray commits on a bare majority, and then puts one of those back beside the rest.
-func (s *service) betray(leader *machine, steps int) *machine {
+func (s *service) betray(leader *machine, steps int) {
 	names := s.followers(leader)
 	traitor, behind := s.machine(names), names[1:1+len(names)/2]
 	traitor.old, traitor.oldProgress = traitor.disk.clone(), traitor.progress
@@ -153,7 +153,6 @@ func (s *service) betray(leader *machine, steps int) *machine {
 		s.cutOff(behind + traitor.name)
 		s.play(3) // The leader applies the last that it could commit.
 	}
-	return traitor
 }
 
 func (s *service) suffer(spares bool) error {

@@ -54,8 +54,8 @@ func (l Coordinators) serves(name string, run uint64) bool {
 
 // Admitting returns the list that Admits a run in place of its coordinator's others, for the entry at the given position.
 func (l Coordinators) Admitting(c CheckIn, at Position) Coordinators {
-	others := slices.DeleteFunc(slices.Clone(l.Members), func(m Listed) bool { return m.Name == c.Name || m.Name == noProof })
-	members := append(others, Listed{Name: c.Name, Run: c.Run, Since: at}, Listed{Name: noProof, Since: at})
+	members := slices.DeleteFunc(slices.Clone(l.Members), func(m Listed) bool { return m.Name == c.Name || m.Name == noProof })
+	members = append(members, Listed{Name: c.Name, Run: c.Run, Since: at}, Listed{Name: noProof, Since: at})
 	return Coordinators{At: at, Members: members, Ticket: l.Ticket}
 }
 

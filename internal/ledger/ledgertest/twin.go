@@ -26,6 +26,13 @@ func (n *Node) GiveAddress(twin *Node, from ...*Node) {
 	n.door.network.drop(n.door)
 }
 
+// ShowClients is GiveAddress for every client.
+func (n *Node) ShowClients(twin *Node) {
+	clients := netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	n.door.network.change(func() { n.door.network.diverted[[2]netip.Addr{clients, n.door.ip}] = twin.door })
+	n.door.network.drop(n.door)
+}
+
 // Part holds back, or lets go, all traffic between two nodes.
 func (n *Node) Part(other *Node, parted bool) {
 	n.door.network.change(func() {

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 )
 
 // supersededPause is how long a replica that its peers refuse waits before it recovers as a new run. If its
 // copy still runs, the two then take turns, and each turn is safe.
 const supersededPause = 2 * time.Second
+
+var announcingRuns = version.Since(version.V4, "coordinators leaving replicas that copies have replaced")
 
 var errSuperseded = errors.New("this replica runs twice: its peers have met a later run under its name; find the copy and stop it")
 

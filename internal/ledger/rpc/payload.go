@@ -31,8 +31,10 @@ type Announcement struct {
 	Measured            placement.Replica
 	// Heirs are the replicas that could lead, the best first, as a leader ranks them.
 	Heirs []string
-	// Full says that its disk is. It is sent only if it is set, which needs cluster version 3.
+	// Full says that its disk is.
 	Full bool
+	// Run is drawn at random each time that it opens its data folder. It is 0 before cluster version 4, which could not read it.
+	Run uint64
 }
 
 // Encode returns the announcement's payload.
@@ -43,8 +45,11 @@ func (b Announcement) Encode() []byte {
 	}
 	numbers = appendRoundTrips(codec.AppendUvarints(numbers, uint64(b.Measured.Sync)), b.Measured.RoundTrips)
 	payload := entry.AppendMarks(b.Digest.Append(b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string]))), b.Lacks)
-	if b.Full {
-		payload = codec.AppendBool(payload, true)
+	if b.Full || b.Run != 0 {
+		payload = codec.AppendBool(payload, b.Full)
+	}
+	if b.Run != 0 {
+		payload = codec.AppendUvarints(payload, b.Run)
 	}
 	return payload
 }
@@ -61,6 +66,9 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 		Lacks: entry.ReadMarks(&r),
 	}
 	b.Full = r.Len() > 0 && r.Bool()
+	if r.Len() > 0 {
+		b.Run = r.Uvarint()
+	}
 	return b, r.Close()
 }
 
