@@ -47,9 +47,15 @@ func runLocally(ctx context.Context, dir, source string, names []string, load wo
 			break
 		}
 		all.Go(func() {
-			defer free.Release(cores)
+			defer free.Release(1)
 			begin := time.Now()
 			printed, err := playApart(ctx, filepath.Join(dir, name), programs[scenarios[name].setsClocks], name, load)
+			free.Release(cores - 1) // The cluster has stopped, and one core judges its record.
+			if err == nil {
+				var judged []byte
+				judged, err = checkApart(ctx, filepath.Join(dir, name))
+				printed = append(printed, judged...)
+			}
 			if err == nil { // All scenarios' disks together would need about 15 GB.
 				err = os.RemoveAll(filepath.Join(dir, name, "disks"))
 			}
@@ -101,7 +107,7 @@ func playApart(ctx context.Context, dir, program, name string, load workload) ([
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, self, "play", "--dir", dir, "--regioncheck", program, "--scenario", name,
+	cmd := exec.CommandContext(ctx, self, "play", "--dir", dir, "--regioncheck", program, "--scenario", name, "--no-check",
 		"--for", load.length.String(), "--rate", fmt.Sprint(load.rate), "--seed", fmt.Sprint(load.seed), "--previous", load.previous)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	if scenarios[name].smallDisks { // in namespaces of its own, any user may mount
@@ -111,6 +117,16 @@ func playApart(ctx context.Context, dir, program, name string, load workload) ([
 			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 		}
 	}
+	return cmd.CombinedOutput()
+}
+
+func checkApart(ctx context.Context, dir string) ([]byte, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.CommandContext(ctx, self, "check", "--dir", dir)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	return cmd.CombinedOutput()
 }
 

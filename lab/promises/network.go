@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,8 @@ type network struct {
 	sides [][2][]string
 	links map[string]*rate.Limiter // of what a node sends, if that is capped
 	lines map[string]line          // of what a node sends, if that is delayed
+
+	replicated atomic.Int64 // the bytes that replicas have sent one another
 
 	// These callers reach the twin when they call the original.
 	original string
@@ -160,6 +163,7 @@ func (w *network) forward(caller net.Conn, callerName, called string, addresses 
 		return
 	}
 	defer callee.Close()
+	replicates := slices.Contains(replicaNames, callerName) && slices.Contains(replicaNames, calleeName)
 	ended := make(chan struct{}, 2)
 	pump := func(sender string, from, to net.Conn) {
 		type packet struct {
@@ -182,6 +186,9 @@ func (w *network) forward(caller net.Conn, callerName, called string, addresses 
 			n, err := w.carry(sender, from, buffer)
 			if err != nil || parted() || w.reached(callerName, called) != calleeName {
 				return
+			}
+			if replicates {
+				w.replicated.Add(int64(n))
 			}
 			inFlight <- packet{slices.Clone(buffer[:n]), w.arrival(sender)}
 		}

@@ -6,6 +6,8 @@ const (
 	rushRefused = "asks of a rush that were told overloaded"
 	// longestQueue is the pause that docs/admission.md says is absorbed. No such wait may stand.
 	longestQueue = 750 * millisecond
+	// A rush must ask for at least leastOverload times what the ledger saves.
+	leastOverload = 4
 )
 
 // judgeRushes checks that too much load cost refusals, and nothing else. Its limits are loose, so that they hold on a busy machine.
@@ -45,6 +47,9 @@ func (f *findings) judgeFlow(p period) {
 	}
 	if wait := percentile(waits, 90); wait > longestQueue {
 		f.breaks("2 overload leaves no queue standing", "a tenth of the verdicts from %d took over %d ms", p.From, wait/millisecond)
+	}
+	if usual*leastOverload > rushRate {
+		f.breaks("0 the run tests every promise", "the ledger saved %d a second of the rush's %d", usual, rushRate)
 	}
 	f.seen["verdicts in a rush's median second"] = usual
 	f.seen["verdicts in a rush's worst second"] = slices.Min(counts)

@@ -49,3 +49,14 @@ var rushPlants = []violation{
 	{"2 one tenant's rush leaves another its share", func(f *fake) { f.rush(); f.refuse(12, tenants[1], rushBegins+second) }},
 	{"2 the service is normal once the load falls", func(f *fake) { f.rush(); f.refuse(4, tenants[0], rushEnds+3*second) }},
 }
+
+func TestARushThatTheLedgerCanNearlySaveTestsNothing(t *testing.T) {
+	f := newFake()
+	f.rush()
+	for at := rushBegins; at < rushEnds; at += leastOverload * second / rushRate {
+		f.Checks = append(f.Checks, &check{Tenant: tenants[0], Asked: replyAt(at), Submissions: []submission{{reply: replyAt(at)}}})
+	}
+	if found := judgeTrace(&f.trace); len(found.broken["0 the run tests every promise"]) != 1 {
+		t.Errorf("it found %v", found.broken["0 the run tests every promise"])
+	}
+}
