@@ -107,7 +107,10 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 	defer f.flush(asked)
 	defer f.flush(now)
 	if v.Outcome == api.Rejected {
-		v.Sharper = f.judge.sharper(f.memory(now).Proofs, rec)
+		v.Sharper, err = f.judge.sharper(f.memory(now).Proofs, rec)
+	}
+	if err != nil {
+		return err
 	}
 	if f.enrolments[now.Stamp] == nil {
 		f.removed(now).Take(v, f.outagesOf(now))

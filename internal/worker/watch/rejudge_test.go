@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/worker/watch/state"
 )
 
@@ -83,6 +86,44 @@ func TestARejectionThatHasExpiredLeavesTheFlagStanding(t *testing.T) {
 	r.delayUnder(48)
 	require.Equal(t, api.Confirmed, r.check("a", attempt{terms: r.asked("a")}))
 	assert.NotEqual(t, "outside", r.state("a"))
+}
+
+// withoutFirst is a ledger in which a read of the first verdict alone calls hang.
+type withoutFirst struct {
+	*rig
+	hang func(context.Context)
+}
+
+func (l withoutFirst) Read(ctx context.Context, q ledger.Query) (ledger.Page, error) {
+	if q.After == 0 && q.Limit == 1 {
+		l.hang(ctx)
+		return ledger.Page{}, ctx.Err()
+	}
+	return l.rig.Read(ctx, q)
+}
+
+func TestARejectionThatCannotBeReadHoldsUpNoStatus(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	require.NotEqual(t, "outside", r.delayUnder(44))
+	blind := r.coordinator()
+	blind.Ledger = withoutFirst{r, func(ctx context.Context) { <-ctx.Done() }}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*rereadWait)
+	defer cancel()
+	status, err := blind.status(ctx, cobalt)
+	require.NoError(t, cmp.Or(err, ctx.Err()))
+	assert.Equal(t, api.StateOutside, status.Servers[0].State)
+}
+
+func TestACallerThatHangsUpLetsNoVagueRejectionReplaceASharpOne(t *testing.T) {
+	r := rejectedInCasper(newRig(t))
+	r.serve(interval)
+	require.Equal(t, api.Rejected, r.check("a", attempt{at: casper.at, access: 1200 * time.Microsecond}))
+	ctx, hangUp := context.WithCancel(t.Context())
+	r.Service.Ledger = withoutFirst{r, func(context.Context) { hangUp() }}
+	_, err := r.status(ctx, cobalt)
+	require.Error(t, err)
+	r.Service.Ledger = r
+	assert.Equal(t, "outside", r.delayUnder(42))
 }
 
 func TestARemovedServerKeepsNoDiscs(t *testing.T) {
