@@ -84,13 +84,13 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 	})
 }
 
-// wayOut says how to end a stop that no replica's own problem explains.
-func wayOut(status ledger.Status) string {
+const afterLostMajority = "If they are lost or revoked, take 'regioncheck backup --survivor' and use 'regioncheck restore'"
+
+func hasLeader(m ledger.Member) bool { return m.Leads || m.Led }
+
+func mostVotersAnswer(members []ledger.Member) bool {
 	var voters, up int
-	for _, m := range status.Members {
-		if m.Leads || m.Led {
-			return ""
-		}
+	for _, m := range members {
 		if !m.Learner {
 			voters++
 		}
@@ -98,10 +98,15 @@ func wayOut(status ledger.Status) string {
 			up++
 		}
 	}
+	return 2*up > voters
+}
+
+// wayOut says how to end a stop that no replica's own problem explains.
+func wayOut(status ledger.Status) string {
 	switch {
-	case 2*up <= voters:
-		return "Too few replicas answer to elect a leader. Start more of them. If they are lost or revoked, " +
-			"take 'regioncheck backup --survivor' and use 'regioncheck restore'."
+	case slices.ContainsFunc(status.Members, hasLeader):
+	case !mostVotersAnswer(status.Members):
+		return "Too few replicas answer to elect a leader. Start more of them. " + afterLostMajority + "."
 	case slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return len(m.Waiting) > 0 && m.Problem == "" }):
 		return "Start the replicas that the others are waiting for. If they cannot return, see 'regioncheck replica force'."
 	}
@@ -170,10 +175,14 @@ func replicasToForce(cmd *cobra.Command, replicas *ledger.Client) ([]ledger.Memb
 // stuckAmong refuses while any replica has a leader, even one that is out of reach from here. The replicas would refuse
 // the force too, but a run without --accept-loss does not ask them.
 func stuckAmong(members []ledger.Member) ([]ledger.Member, error) {
+	tooFew := !mostVotersAnswer(members) && !slices.ContainsFunc(members, hasLeader)
 	members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.Excluded })
 	stuck := slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return !m.Stuck() })
-	if led := slices.IndexFunc(members, func(m ledger.Member) bool { return m.Leads || m.Led }); led >= 0 && len(stuck) > 0 {
+	if led := slices.IndexFunc(members, hasLeader); led >= 0 && len(stuck) > 0 {
 		return nil, fmt.Errorf("nothing was changed: %s has a leader, so the ledger works, and %s catches up once it can reach that leader", members[led].Name, stuck[0].Name)
+	}
+	if tooFew && len(stuck) == 0 {
+		return nil, fmt.Errorf("nothing was changed: fewer than a majority of the replicas answer. Start more of them. %s", afterLostMajority)
 	}
 	for i := range stuck { // A replica does not wait for a peer that answered it and has died since.
 		for _, peer := range members {

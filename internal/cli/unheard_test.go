@@ -138,3 +138,12 @@ func testARestoreWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
 	b.coordinator(b.disk)
 	require.NoError(t, restore())
 }
+
+func TestAForceFailsBesideALostMajorityThoughNoReplicaIsWaiting(t *testing.T) {
+	t.Parallel()
+	_, err := stuckAmong([]ledger.Member{{Name: "l1", Up: true}, {Name: "l2"}, {Name: "l3"}})
+	require.ErrorContains(t, err, "fewer than a majority")
+	stuck, err := stuckAmong([]ledger.Member{{Name: "l1", Up: true, Leads: true}, {Name: "l2", Up: true, Led: true}, {Name: "l3"}})
+	require.NoError(t, err)
+	require.Empty(t, stuck)
+}
