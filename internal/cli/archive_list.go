@@ -23,7 +23,7 @@ type listFlags struct {
 }
 
 func (f *listFlags) add(command *cobra.Command) {
-	command.Flags().BoolVar(&f.fromClone, "from-clone", false, "a clone or a rehearsal has written to the archive: discard its erasures and revocations")
+	command.Flags().BoolVar(&f.fromClone, "from-clone", false, "a clone or a rehearsal has written to the archive: take its erasures and revocations out of the list")
 	command.Flags().BoolVar(&f.fromRollback, "from-rollback", false, "this ledger was rolled back, or a later recovery is given up: apply the erasures and revocations that were listed since")
 	command.MarkFlagsMutuallyExclusive("from-clone", "from-rollback")
 	command.Flags().StringVar(&f.authorityFile, "archive-ca", "", "`FILE`: the ca.pem of a cluster that wrote to the archive's list under another authority")
@@ -32,12 +32,7 @@ func (f *listFlags) add(command *cobra.Command) {
 
 // rule passes the operator's choice on to the replicas, unless it leaves something open.
 func (f *listFlags) rule(ctx context.Context, cmd *cobra.Command, replicas *ledger.Client, leader ledger.Member, bucket pack.Archive) (err error) {
-	choice := backup.ListChoice{AcceptUnverified: f.acceptUnverified, Revokes: enrol.Revokes}
-	if f.fromClone {
-		choice.Cause = store.Clone
-	} else if f.fromRollback {
-		choice.Cause = store.Rollback
-	}
+	choice := backup.ListChoice{FromClone: f.fromClone, FromRollback: f.fromRollback, AcceptUnverified: f.acceptUnverified, Revokes: enrol.Revokes}
 	if choice.Operator, _, err = credentials.Load(cmd.Flag("credentials").Value.String()); err == nil && f.authorityFile != "" {
 		choice.Authorities, err = readAuthorities(f.authorityFile)
 	}

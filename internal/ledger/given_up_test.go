@@ -15,7 +15,6 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/pack/packtest"
-	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -53,7 +52,7 @@ func TestNoRevisionOfALogThatIsGivenUpIsUsedAgain(t *testing.T) {
 			s.restrict()
 			putBack()
 			time.Sleep(mostLost)
-			require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
+			require.NoError(t, s.takeWith(backup.ListChoice{FromRollback: true}))
 
 			c := s.NewClient(identity.Coordinator)
 			later := changeOften(t, c, 1)
@@ -82,7 +81,7 @@ func (s shipper) takeUnseen(putBack func()) {
 	s.archive.Fault.Store(new(archiveIsDown))
 	putBack()
 	time.Sleep(mostLost)
-	require.NoError(s.t, shipper{s.Cluster, s.t, operators}.takeWith(backup.ListChoice{Cause: store.Rollback}))
+	require.NoError(s.t, shipper{s.Cluster, s.t, operators}.takeWith(backup.ListChoice{FromRollback: true}))
 	for name, content := range operators.Objects.Range {
 		s.archive.Objects.Store(name, content)
 	}
@@ -146,7 +145,7 @@ func TestAFolderOfALogThatWasGivenUpLacksWhatTheArchiveHas(t *testing.T) {
 		s.Client().Close()
 		putBack()
 		time.Sleep(mostLost)
-		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
+		require.NoError(t, s.takeWith(backup.ListChoice{FromRollback: true}))
 		c := s.NewClient(identity.Coordinator)
 		save(t, c, proposal(c, "north", "ann"))
 		time.Sleep(mostLost)

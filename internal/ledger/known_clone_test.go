@@ -12,7 +12,6 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
-	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -38,7 +37,7 @@ func TestKnownWhatACloneThatTookTheArchivePurgedIsGone(t *testing.T) {
 
 		startOriginal()
 		time.Sleep(mostLost)
-		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Clone}))
+		require.NoError(t, s.takeWith(backup.ListChoice{FromClone: true}))
 		time.Sleep(mostLost)
 		c := s.NewClient(identity.Coordinator)
 		_, err := c.Head(patient(t), "north")

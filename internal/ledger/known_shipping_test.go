@@ -15,7 +15,6 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
-	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -127,7 +126,7 @@ func TestKnownAForceAppliesNoErasureOfACopyThatTookTheArchive(t *testing.T) {
 			return operator.ForceRecovery(patient(t), []string{s.Nodes[1].Name, s.Nodes[0].Name}, nil)
 		})
 		time.Sleep(mostLost)
-		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Clone}))
+		require.NoError(t, s.takeWith(backup.ListChoice{FromClone: true}))
 		left := verdictsOfForgotten(t, s.NewClient(identity.Coordinator))
 		knowntest.Fails(t, "force-takes-a-copys-erasure", func(t require.TestingT) { require.Equal(t, 1, left) })
 	})

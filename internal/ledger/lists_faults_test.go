@@ -126,7 +126,7 @@ func TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt(t *testing.
 		retired, _ := s.archive.List(t.Context(), "retired-list-")
 		require.Empty(t, retired, "the erasure may be a clone's")
 		requireNoAnswer(t, c)
-		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
+		require.NoError(t, s.takeWith(backup.ListChoice{FromRollback: true}))
 		requireKeyRevoked(t, c)
 		require.Equal(t, 1, verdictsOfForgotten(t, c), "only the one from after the erasure")
 		retired, _ = s.archive.List(t.Context(), "retired-list-")

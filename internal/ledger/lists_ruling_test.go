@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
@@ -81,7 +84,7 @@ func TestARolledBackLedgerThatTakesTheArchiveKeepsItsErasuresAndRevocations(t *t
 		lost := s.listNames()
 		putBack()
 		time.Sleep(mostLost)
-		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
+		require.NoError(t, s.takeWith(backup.ListChoice{FromRollback: true}))
 		s.requireRestricted()
 		require.Empty(t, s.asOperatorSees().ArchiveProblem)
 		retired, _ := s.archive.List(t.Context(), "retired-")
@@ -110,7 +113,7 @@ func TestTheListStopsARollbackThatTheBackupHasMissed(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.ElementsMatch(t, listed, s.listNames())
 		require.ErrorIs(t, s.takeWith(backup.ListChoice{}), store.ErrUnsettled)
-		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Rollback}))
+		require.NoError(t, s.takeWith(backup.ListChoice{FromRollback: true}))
 		s.requireRestricted()
 	})
 }
@@ -129,7 +132,7 @@ func TestAClonesListErasesNothingOfTheLedgers(t *testing.T) {
 		requireNoAnswer(t, s.NewClient(identity.Coordinator))
 		require.ErrorContains(t, s.takeWith(backup.ListChoice{AcceptUnverified: true}), "--from-clone")
 
-		require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Clone}))
+		require.NoError(t, s.takeWith(backup.ListChoice{FromClone: true}))
 		require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))
 		tape, _ := s.fetch()
 		list, faults, err := backup.ArchivedList(t.Context(), tape, "/backup", s.archive, store.ListTrust{Signers: s.trust().Signers})
@@ -157,7 +160,7 @@ func TestACopyThatTookTheArchiveErasesNothingOfTheLedgersUnasked(t *testing.T) {
 			time.Sleep(mostLost)
 			require.ErrorContains(t, s.takeWith(backup.ListChoice{}), "--from-clone")
 
-			require.NoError(t, s.takeWith(backup.ListChoice{Cause: store.Clone}))
+			require.NoError(t, s.takeWith(backup.ListChoice{FromClone: true}))
 			require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))
 			tape, _ := s.fetch()
 			list, _, err := backup.ArchivedList(t.Context(), tape, "/backup", s.archive, store.ListTrust{Signers: s.trust().Signers})
@@ -165,6 +168,59 @@ func TestACopyThatTookTheArchiveErasesNothingOfTheLedgersUnasked(t *testing.T) {
 			require.Empty(t, list.Removals, "a later restore would apply them")
 		})
 	}
+}
+
+// keepingLists refuses to delete objects of the list, or only says that it has.
+type keepingLists struct {
+	pack.Archive
+	answer error
+}
+
+func (a keepingLists) Delete(ctx context.Context, name string) error {
+	if strings.HasPrefix(name, "list-") {
+		return a.answer
+	}
+	return a.Archive.Delete(ctx, name)
+}
+
+func TestOnceACloneIsDisownedNoForceAppliesItsErasures(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		s.save(forgotten)
+		time.Sleep(mostLost)
+		startOriginal := copyMachines(s.Nodes...)
+		forceAfterAPowerCut := func() {
+			ledgertest.PowerCut(100, s.Nodes...)
+			s.Nodes[0].Start()
+			s.Nodes[1].Start()
+			operator := s.NewClient(identity.Ledger)
+			awaitProblem(s.Cluster, s.Nodes[1], "waiting to hear")
+			s.Await(func() error {
+				return operator.ForceRecovery(patient(t), []string{s.Nodes[1].Name, s.Nodes[0].Name}, nil)
+			})
+		}
+		ledgertest.PowerCut(100, s.Nodes...)
+		force(t, s.Cluster, s.Nodes[0], s.Nodes[1]) // From here on it is the copy.
+		s.takeArchive(awaitArchiveProblem(t, s.Cluster, "take-archive"))
+		remove(t, s.Client(), forgotten)
+		require.NoError(t, s.Client().AwaitArchive(patient(t)))
+		s.Client().Close()
+
+		for _, n := range s.Nodes {
+			n.Archive = keepingLists{s.archive, errors.New("access denied")}
+		}
+		startOriginal()
+		time.Sleep(mostLost)
+		disown := backup.ListChoice{Operator: s.Authority.Issue(identity.Ledger, "operator"), FromClone: true}
+		for _, answer := range []error{errors.New("access denied"), nil} {
+			_, err := disown.Rule(patient(t), s.NewClient(identity.Ledger), s.asOperatorSees(), keepingLists{s.archive, answer})
+			require.ErrorContains(t, err, "the clone's list is still in the archive")
+		}
+		require.NoError(t, s.takeWith(disown))
+		forceAfterAPowerCut()
+		time.Sleep(mostLost)
+		require.Equal(t, 1, verdictsOfForgotten(t, s.NewClient(identity.Coordinator)))
+	})
 }
 
 func TestARulingCountsOnlyFromAReplicaAndForTheObjectsThatItSaw(t *testing.T) {
@@ -175,7 +231,7 @@ func TestARulingCountsOnlyFromAReplicaAndForTheObjectsThatItSaw(t *testing.T) {
 		simtest.Run(t, name, func(t *testing.T) {
 			s := startListing(t)
 			rule := func() {
-				choice := backup.ListChoice{Operator: s.Authority.Issue(c.signer, "operator"), Cause: store.Rollback}
+				choice := backup.ListChoice{Operator: s.Authority.Issue(c.signer, "operator"), FromRollback: true}
 				_, err := choice.Rule(patient(t), s.NewClient(identity.Ledger), s.asOperatorSees(), s.archive)
 				require.NoError(t, err)
 			}
@@ -226,7 +282,7 @@ func TestAnAbandonedListUnderAnotherAuthorityStaysUntilTheOperatorRules(t *testi
 			require.ElementsMatch(t, listed, s.listNames())
 
 			if vouches {
-				require.NoError(t, s.takeWith(backup.ListChoice{Authorities: stranger.Trusted(), Cause: store.Rollback}))
+				require.NoError(t, s.takeWith(backup.ListChoice{Authorities: stranger.Trusted(), FromRollback: true}))
 				s.requireRestricted()
 			} else {
 				require.NoError(t, s.takeWith(backup.ListChoice{AcceptUnverified: true}))

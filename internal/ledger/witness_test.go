@@ -264,7 +264,7 @@ func TestAClonesErasuresLeaveTheListWhenItIsDisowned(t *testing.T) {
 		operator := s.NewClient(identity.Ledger)
 		status, err := operator.Status(patient(t))
 		require.NoError(t, err)
-		disown := backup.ListChoice{Operator: s.Authority.Issue(identity.Ledger, "operator"), Cause: store.Clone}
+		disown := backup.ListChoice{Operator: s.Authority.Issue(identity.Ledger, "operator"), FromClone: true}
 		_, err = disown.Rule(patient(t), operator, status.Members[0], s.archive)
 		require.NoError(t, err)
 		s.takeArchive(status.Members[0])

@@ -12,4 +12,6 @@
 
 **Test.** `TestOnlyTheErasuresAndRevocationsOfAnAbandonedRecoveryOutlastIt` now takes the archive with no ruling first. Its later checks are the same, after the ruling that the command requires.
 
-**Open,** by a second reader's (a model's) reading, and not reproduced. After a force or a restore, `ReadArchivedList` joins the lists of all histories and ignores the ruling. So a clone's list that the bucket has kept would still be applied.
+**Superseded** in 0.8.0. After a force or a restore, `ReadArchivedList` joins the lists of all histories and ignores the ruling, so a clone's list that the bucket had kept was still applied. A model's trial of 0.7.0 showed that: the command succeeded, and a later force erased a real verdict.
+To have that reader follow the ruling too would leave a record that the next ruling overwrites, and that ends with its signer. So the ruling against clones is deleted. The command retires those objects itself, and fails while a listing has any.
+The cost is that a ledger stays stopped while the bucket refuses those deletes. A force before the command is [outside the fault model](force-takes-a-copys-erasure.md). The test is `TestOnceACloneIsDisownedNoForceAppliesItsErasures`.

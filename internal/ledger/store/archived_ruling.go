@@ -24,11 +24,8 @@ var ErrUnsettled = errors.New("the archive's list may have erasures, revocations
 // A Cause says why the list of a ledger's own history, or of a later one, has something that the ledger lacks.
 type Cause string
 
-// The causes.
-const (
-	Rollback Cause = "rollback"
-	Clone    Cause = "clone"
-)
+// Rollback is the only cause that a ruling can give. Release 0.7.0 also wrote "clone", which now counts as none.
+const Rollback Cause = "rollback"
 
 // A ListRuling is what an operator has said of the objects that the archive's list had at the time.
 type ListRuling struct {
@@ -44,11 +41,9 @@ func (r *ListRuling) accepts(o *listObject) bool {
 	return r.AcceptUnverified && slices.Contains(r.Objects, o.sum)
 }
 
-func (r *ListRuling) causeOf(o *listObject) Cause {
-	if slices.Contains(r.Objects, o.sum) {
-		return r.Cause
-	}
-	return ""
+// applies reports whether the operator has said that the object is the ledger's own, and is to be applied.
+func (r *ListRuling) applies(o *listObject) bool {
+	return r.Cause == Rollback && slices.Contains(r.Objects, o.sum)
 }
 
 // Cover makes it apply to the list as it is now, and vouch for the objects that are sound under that trust.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -16,6 +15,7 @@ import (
 // So the ledger that holds the archive takes their erasures and revocations, and then retires them.
 //
 // No object leaves the list unless the ledger has all of it, has taken from it, or has an operator's ruling to give it up.
+// A clone's objects get no ruling, which a later recovery could miss: the operator's command retires them itself.
 
 // settleEvery is how often a leader looks for a ruling that it needs.
 const settleEvery = 5 * time.Second
@@ -30,6 +30,8 @@ type ListSurvey struct {
 	spent []string
 	// settled may be retired once ToTake is applied, and open must stay.
 	settled, open []string
+	// others names the objects that the ledger cannot have written: a later history's, and those of its own that add something.
+	others []string
 }
 
 // SurveyLists reads the lists of the wanted histories, for a ledger of the history own.
@@ -69,16 +71,20 @@ func (s *ListSurvey) add(history, ledgers entry.History, objects []*listObject, 
 	settledBefore := len(s.settled)
 	for _, o := range objects {
 		adds, err := o.adds(new(Note), trust)
-		switch cause := trust.Ruling.causeOf(o); {
-		case err != nil:
+		if err != nil {
 			return err
+		}
+		if later || own && adds {
+			s.others = append(s.others, o.name)
+		}
+		switch applies := trust.Ruling.applies(o); {
 		case own && (!adds || o.line == nil && trust.Whole):
 			s.spent = append(s.spent, o.name)
 		case adds && o.doubt != "":
 			s.open, s.Unverified = append(s.open, o.name), append(s.Unverified, o.doubt)
-		case own && o.fault == nil && cause == "":
+		case own && o.fault == nil && !applies:
 			s.open, s.Undecided = append(s.open, o.name), append(s.Undecided, o.name)
-		case !adds || own && cause != Rollback || later && cause == Clone:
+		case !adds || own && !applies:
 			s.settled = append(s.settled, o.name)
 		default:
 			s.settled, taken = append(s.settled, o.name), append(taken, o)
@@ -100,11 +106,10 @@ func (s *ListSurvey) add(history, ledgers entry.History, objects []*listObject, 
 	return nil
 }
 
-// noteErasing asks for a ruling on a later history's objects that would remove verdicts. They may be a rehearsal's,
-// and a ruling that said so ends when its signer is revoked.
+// noteErasing asks for a ruling on a later history's objects that would remove verdicts. They may be a rehearsal's.
 func (s *ListSurvey) noteErasing(taken []*listObject, trust ListTrust) error {
 	for _, o := range taken {
-		if o.fault != nil || trust.Ruling.causeOf(o) != "" {
+		if o.fault != nil || trust.Ruling.applies(o) {
 			continue
 		}
 		lacking, err := trust.Lacks(entry.List{Removals: o.line.Removals})
@@ -152,11 +157,12 @@ func (a *ListArchiver) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if a.Unsettled != nil { // The operator may have retired an object with which a clone had overwritten a piece.
+		a.recountedAt = time.Time{}
+	}
 	a.Unsettled = Unsettled(survey.Unverified, survey.Undecided)
-	for _, name := range survey.settled {
-		if err := copyAside(ctx, archive, name); err != nil {
-			return fmt.Errorf("retire %s: %w", name, err)
-		}
+	if err := copyAside(ctx, archive, survey.settled); err != nil {
+		return err
 	}
 	if err := a.extend(ctx, survey.open); err != nil {
 		return err
@@ -170,22 +176,53 @@ func (a *ListArchiver) settle(ctx context.Context) error {
 			_ = archive.Delete(ctx, name) // One that is left does no harm.
 		}
 	}
-	for _, name := range slices.Backward(slices.DeleteFunc(survey.settled, inSeries)) { // A failure must leave no gap.
-		if err := archive.Delete(ctx, name); err != nil {
-			return fmt.Errorf("retire %s: %w", name, err)
-		}
+	if err := unlist(ctx, archive, slices.DeleteFunc(survey.settled, inSeries)); err != nil {
+		return err
 	}
 	a.settledIn, a.settledAt = turn, time.Now()
 	return nil
 }
 
-// copyAside puts an object under a name that no recovery reads. It may be the only record of a change that could not be taken.
-func copyAside(ctx context.Context, archive pack.Archive, name string) error {
-	content, err := readObject(ctx, archive, name)
-	if err != nil {
+// RetireClones takes out of the list all that the ledger cannot have written. It succeeds once a listing has none of that.
+func (s *ListSurvey) RetireClones(ctx context.Context, archive pack.Archive) error {
+	if err := copyAside(ctx, archive, s.others); err != nil {
 		return err
 	}
-	return archive.Put(ctx, "retired-"+name, bytes.NewReader(content), int64(len(content)))
+	if err := unlist(ctx, archive, s.others); err != nil {
+		return err
+	}
+	listed, err := archive.List(ctx, anyListPrefix)
+	if err != nil {
+		return fmt.Errorf("list the archive: %w", err)
+	}
+	if i := slices.IndexFunc(s.others, func(name string) bool { return slices.Contains(listed, name) }); i >= 0 {
+		return fmt.Errorf("the archive still lists %s", s.others[i])
+	}
+	return nil
+}
+
+// copyAside puts objects under names that no recovery reads. One may be the only record of a change that could not be taken.
+func copyAside(ctx context.Context, archive pack.Archive, names []string) error {
+	for _, name := range names {
+		content, err := readObject(ctx, archive, name)
+		if err == nil {
+			err = pack.PutObject(ctx, archive, "retired-"+name, content)
+		}
+		if err != nil {
+			return fmt.Errorf("retire %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// unlist deletes objects of the list from the last to the first, so that a failure leaves no gap.
+func unlist(ctx context.Context, archive pack.Archive, names []string) error {
+	for _, name := range slices.Backward(names) {
+		if err := archive.Delete(ctx, name); err != nil {
+			return fmt.Errorf("retire %s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // comesFrom reports whether an applied entry is of that history. Histories only rise along the log.
