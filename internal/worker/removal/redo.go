@@ -24,13 +24,18 @@ func ErasesAServer(l *entry.Lasting) bool {
 }
 
 // ErasingAgain returns a test of whether an enrolment, which a recovery has brought back, is about to be erased again.
-func ErasingAgain(snapshot *catalog.Snapshot, tenant string) func(name string, sinceMs int64) bool {
+func ErasingAgain(snapshot *catalog.Snapshot, tenant string) func(name string, key Moment) bool {
 	waiting := erasedServers.Waiting(snapshot)
-	return func(name string, sinceMs int64) bool {
+	return func(name string, key Moment) bool {
 		return slices.ContainsFunc(waiting, func(r ledger.Removal) bool {
-			return r.Tenant == tenant && r.Subject == entry.SubjectHash(tenant, name) && sinceMs <= enrolledBy(snapshot, &r)
+			return r.Tenant == tenant && r.Subject == entry.SubjectHash(tenant, name) && Takes(snapshot, &r, key)
 		})
 	}
+}
+
+// Takes reports whether a lost erasure covers an enrolment of its subject, whose name got its key then.
+func Takes(snapshot *catalog.Snapshot, erasure *ledger.Removal, key Moment) bool {
+	return Moment{In: erasure.MadeIn, AtMs: enrolledBy(snapshot, erasure)}.Covers(key, snapshot)
 }
 
 // enrolledBy returns the last date on which an enrolment that a lost erasure took can have begun. That is the erasure's own,
@@ -67,7 +72,6 @@ func (s *Service) forget(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 // Redo erases the enrolments that a recovery has brought back. No hold stops it, since none stopped the erasure.
 func (s *Service) Redo(ctx context.Context) error {
 	return erasedServers.Run(ctx, s.Catalog, func(tx *catalog.Tx, erasure ledger.Removal) error {
-		erasure.AtMs = enrolledBy(tx.Snapshot(), &erasure)
 		name, err := s.Erased(ctx, tx, &erasure)
 		if err != nil || name == "" {
 			return err

@@ -7,7 +7,12 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/worker/removal"
 )
+
+func (s *server) keySince() removal.Moment {
+	return removal.Moment{In: s.KeyHistory, AtMs: s.keySinceMs()}
+}
 
 const errRemovedFirst = catalog.UnfinishedError("the server is being removed first")
 
@@ -18,7 +23,7 @@ func (s *Service) Erased(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 	var since bool
 	look := func(_ string, each *server) {
 		if each.Name != "" && entry.SubjectHash(erasure.Tenant, each.Name) == erasure.Subject {
-			name, since = each.Name, since || each.keySinceMs() > erasure.AtMs
+			name, since = each.Name, since || !removal.Takes(tx.Snapshot(), erasure, each.keySince())
 		}
 	}
 	for id, each := range servers.All(tx.Snapshot(), scoped(erasure.Tenant, "")) {

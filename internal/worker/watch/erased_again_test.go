@@ -25,6 +25,12 @@ func (r *rig) loseErasures(atMs int64, names ...string) (deliver func()) {
 			return nil
 		}))
 	})
+	r.beginHistory()
+	return deliver
+}
+
+// beginHistory is what a restore does to the catalog's timeline.
+func (r *rig) beginHistory() {
 	lastMs := r.NowMs()
 	r.fail(time.Minute)
 	r.epoch++
@@ -32,7 +38,6 @@ func (r *rig) loseErasures(atMs int64, names ...string) (deliver func()) {
 	step.Begins = entry.History(r.NowMs())
 	r.store.RecordStep(r.t, step)
 	require.NoError(r.t, r.Catalog.Load(r.t.Context()))
-	return deliver
 }
 
 // eraseAgain returns the servers that are left.
@@ -54,4 +59,45 @@ func TestAnErasureThatWasDatedAheadTakesNoServerFromAfterTheRestore(t *testing.T
 	r.enrol("returned")
 	deliver()
 	require.Equal(t, []string{"returned"}, r.eraseAgain())
+}
+
+func TestAServerThatWasEnrolledWhileClocksWereAheadIsErasedAgain(t *testing.T) {
+	r := newRig(t)
+	r.step(24 * time.Hour)
+	r.enrol("erased")
+	r.step(-24 * time.Hour)
+	r.serve(time.Minute)
+	r.loseErasures(r.NowMs(), "erased")()
+	require.Empty(t, r.eraseAgain())
+}
+
+func TestAServerThatIsEnrolledAgainOnceClocksArePutRightStays(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 24 * time.Hour} {
+		r := newRig(t)
+		r.enrol("returned")
+		r.step(ahead)
+		r.serve(time.Minute)
+		deliver := r.loseErasures(r.NowMs(), "returned")
+		r.step(-ahead)
+		r.remove("returned")
+		r.enrol("returned")
+		deliver()
+		require.Equal(t, []string{"returned"}, r.eraseAgain(), ahead)
+	}
+}
+
+func TestARemovalThatWasDatedAheadTakesNoServerFromAfterTheRestore(t *testing.T) {
+	r := newRig(t)
+	r.enrol("removed", "returned")
+	r.step(24 * time.Hour)
+	deliver := r.store.Lose(t, func() {
+		r.remove("removed")
+		r.remove("returned")
+	})
+	r.beginHistory()
+	r.step(-24 * time.Hour)
+	r.remove("returned")
+	r.enrol("returned")
+	deliver()
+	require.Equal(t, []string{"returned"}, r.redo())
 }

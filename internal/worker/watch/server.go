@@ -13,6 +13,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
@@ -53,6 +54,8 @@ type server struct {
 	UntilMs int64 `json:"until_ms,omitzero"`
 	// KeySinceMs is when the name got its key, if that was in an earlier enrolment.
 	KeySinceMs int64 `json:"key_since_ms,omitzero"`
+	// KeyHistory is the ledger's history in which it did, from cluster version 4 on.
+	KeyHistory entry.History `json:"key_history,omitzero"`
 	// The version lasts from the edit Began to the edit Ended.
 	Began mark `json:"began,omitzero"`
 	Ended mark `json:"ended,omitzero"`

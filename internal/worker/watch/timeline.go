@@ -92,14 +92,14 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 	erasing := removal.ErasingAgain(snapshot, tenant)
 	takeCurrent := func(current *server) {
 		t.continues = t.continues || current.Began == p.Edit
-		if !erasing(current.Name, current.keySinceMs()) {
+		if !erasing(current.Name, current.keySince()) {
 			keep(current)
 		}
 	}
 	takeFormer := func(former *server) {
 		t.continues = t.continues || former.Began == p.Edit || former.Ended == p.Edit
 		switch number := former.Ended.Number; {
-		case former.ErasedAs != "", erasing(former.Name, former.keySinceMs()):
+		case former.ErasedAs != "", erasing(former.Name, former.keySince()):
 		case number == 0 && former.UntilMs > p.SettledMs:
 			keep(former)
 		case number > p.Edit.Number && number <= t.last.Number: // The snapshot still has one that ended later.
