@@ -33,6 +33,7 @@ type Erasure struct {
 type ErasureState struct {
 	Erasure
 	// Purged says that every replica has taken the data off its disk and out of the archive. It is false while one does not answer.
+	// With an archive it takes at least 15 minutes, since an upload can land that late.
 	Purged bool `json:"purged"`
 }
 

@@ -2810,7 +2810,7 @@ components:
         verdicts: {type: integer, format: int64, minimum: 0, description: How many it redacted.}
         kept: {type: integer, format: int64, minimum: 0, description: How many of the subject's were below the least age.}
         at_least: {type: boolean, description: The count did not reach the oldest verdict. The erasure does.}
-        purged: {type: boolean, description: Every replica has taken the data off its disk and out of the archive and its backup. It is false while one does not answer or none leads.}
+        purged: {type: boolean, description: Every replica has taken the data off its disk and out of the archive and its backup. It is false while one does not answer or none leads. With an archive it takes at least 15 minutes.}
     NewHold:
       description: Asks to keep a subject from being erased.
       type: object

@@ -64,7 +64,7 @@ func (a *app) auditErasureCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			progress := "Not every replica has said that it has purged them."
+			progress := "Not every replica has said that it has purged them. With an archive that takes at least 15 minutes, since an upload can land late."
 			if state.Purged {
 				progress = "The data is gone."
 			}

@@ -1,4 +1,4 @@
-# An upload of the search index that lands very late is never deleted
+# A late upload outlived "purged"
 
 **Found by** the index's author, by reading. An independent tester (a model) wrote the case.
 
@@ -7,10 +7,23 @@ The bucket keeps keyed 64-bit hashes of that shard's subjects and contexts, also
 
 **Cause.** A purge finds segments by their markers, which went with the segment. A new shard's put needs only that no such object exists.
 
-**Fix.** A replica remembers for a day or more the segments that it has deleted, and looks for their shards again, ever less often. That costs about five listings for each.
+**First fix.** A replica remembered for a day or more the segments that it had deleted, and looked for their shards again, ever less often. That costs about five listings for each.
 
-**Test.** `TestAShardThatLandsAfterItsSegmentWasDeletedIsDeletedToo`.
+It forgot them when it restarted. And "purged" did not wait for a look, nor for the sweep that deletes a deposed leader's late piece of the backup.
 
-**What is left.** A replica forgets them when it restarts, and a shard can stay until the next look. Listing every shard is too slow for each purge: by arithmetic ten years have over six million.
-To cure it by hand, delete every version of each `shard-ID-*` object that has no `search-ID.*` beside it.
-`TestKnownAShardThatLandsLateIsDeletedThoughTheReplicaRestarts` shows it.
+**Fix, in 0.8.0.** The fault model now bounds the bucket: it carries out a request within 15 minutes or never. The leader hears from every replica that it has purged, waits that long, lists again, and records it. Only then is an erasure purged.
+A deleted segment leaves a tombstone in the bucket until such a wait has ended, and the list in memory is deleted.
+
+| Not chosen | Why not |
+|---|---|
+| List every shard | By arithmetic ten years have over six million |
+| Wait from when every replica has applied the erasure | Until it has packed, the leader can still ship entries with the subject |
+| Keep the `.retired` marker for a day | Every search lists the markers, 0.7.0 deletes those, and an age needs a clock that all leaders share |
+| Keep the start of the wait in the ledger | The ledger's time can step. A new leader waits again, which costs only time |
+| A bound in the archive's URL | The ledger compares addresses, and scripts append prefixes to them |
+
+**Cost.** With an archive, `audit erasure` says yes 15 minutes later than the data has gone. Each purge lists the packs twice. The replicas' own count of pending purges, which backups and alerts go by, does not wait.
+
+**Limits.** A put that lands after 15 minutes is outside the fault model: nothing tells it from one that was dropped. By reading, a late slice of a pack that has since expired whole is found only by the replica that sent it, until that restarts.
+
+**Tests.** `TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt`, `TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged`, `TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts` and `TestAnErasureIsNotPurgedBeforeItsLastListing`.

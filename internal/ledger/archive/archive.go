@@ -42,10 +42,12 @@ type bucket struct {
 	replaces atomic.Bool
 	// patience bounds a request that moves little data.
 	patience time.Duration
+	// landsWithin is 0 unless the environment states it.
+	landsWithin time.Duration
 }
 
 // New returns the archive at https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, or nil for an empty
-// address. It sends nothing yet. Its key and region come from the environment, and from nowhere else.
+// address. It sends nothing yet. Its key, its region and any bound on late requests come from the environment, and from nowhere else.
 func New(address string) (pack.Archive, error) {
 	if address == "" {
 		return nil, nil //nolint:nilnil // an archive is optional
@@ -60,6 +62,10 @@ func New(address string) (pack.Archive, error) {
 		return nil, fmt.Errorf("the archive's address must have a bucket after its host: %w", err)
 	}
 	if b.encryption, err = encryption(u.RawQuery); err != nil {
+		return nil, err
+	}
+	b.landsWithin, err = boundFromEnvironment()
+	if err != nil {
 		return nil, err
 	}
 	key, err := keyFromEnvironment()
@@ -90,6 +96,25 @@ func encryption(query string) (encrypt.ServerSide, error) {
 	}
 	return nil, errors.New("the archive's address may end only in ?sse=AES256, ?sse=aws:kms or ?sse=aws:kms&kms-key=ID")
 }
+
+// boundVariable is for a store that is known to carry out or drop every request sooner or later than pack.LandsWithin assumes, as a
+// test's does. Too short a time lets an erasure be called purged while an upload can still bring its data back.
+const boundVariable = "REGIONCHECK_ARCHIVE_LANDS_WITHIN"
+
+func boundFromEnvironment() (time.Duration, error) {
+	text := os.Getenv(boundVariable)
+	if text == "" {
+		return 0, nil
+	}
+	bound, err := time.ParseDuration(text)
+	if err != nil || bound <= 0 {
+		return 0, fmt.Errorf("%s must be a time such as 15m, and not %.40q", boundVariable, text)
+	}
+	return bound, nil
+}
+
+// LandsWithin is for pack.LandsWithin.
+func (b *bucket) LandsWithin() time.Duration { return b.landsWithin }
 
 // String returns the archive's address.
 func (b *bucket) String() string { return b.client.EndpointURL().JoinPath(b.name, b.prefix).String() }

@@ -116,3 +116,18 @@ func requireSlicesAreSwappedAndDiscarded(t *testing.T, bucket pack.Archive) {
 	_, _, err := bucket.Open(t.Context(), name)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestAnArchiveMayTakeFifteenMinutesUnlessItsEnvironmentStatesABound(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	for stated, want := range map[string]time.Duration{"": 15 * time.Minute, "5s": 5 * time.Second, "0": 0, "-1m": 0, "15": 0} {
+		t.Setenv("REGIONCHECK_ARCHIVE_LANDS_WITHIN", stated)
+		bucket, err := archive.New("http://127.0.0.1:1/packs")
+		if want == 0 {
+			require.ErrorContains(t, err, "such as 15m")
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, want, pack.LandsWithin(bucket))
+	}
+}

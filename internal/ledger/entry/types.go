@@ -212,6 +212,8 @@ type Member struct {
 	Purged uint64 `json:"purged,omitzero"`
 	// PartlyPurged goes further, while a pack that is lost or locked holds some tenants' removals up.
 	PartlyPurged PartialPurge `json:"partly_purged,omitzero"`
+	// UnlistedFrom is the first revision of a removal whose data a late upload may yet bring back to the archive, or 0 if none can.
+	UnlistedFrom uint64 `json:"unlisted_from,omitzero"`
 	// BackupUnfinished says that it leads, and knows of no whole backup under the present keys.
 	BackupUnfinished bool `json:"backup_unfinished,omitzero"`
 	// ArchiveProblem says why its archive does not work. It saves verdicts all the same.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 )
 
 // An Archive is an object store.
@@ -24,6 +25,15 @@ type Archive interface {
 	ListVersions(ctx context.Context, prefix string) ([]string, error)
 	// Earlier returns the versions of an object that the store has kept since they were replaced or deleted.
 	Earlier(ctx context.Context, name string) ([]Version, error)
+}
+
+// LandsWithin returns how long after a request was sent an archive may still carry it out. The fault model allows
+// 15 minutes. An archive can state another bound with a method of this name, which returns 0 for none.
+func LandsWithin(a Archive) time.Duration {
+	if bounded, ok := a.(interface{ LandsWithin() time.Duration }); ok && bounded.LandsWithin() > 0 {
+		return bounded.LandsWithin()
+	}
+	return 15 * time.Minute
 }
 
 // A Version is one of an object. Its methods are as an Archive's.

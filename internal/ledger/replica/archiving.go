@@ -37,6 +37,7 @@ func (e *engine) archiveLoop() {
 	e.users.Go(func() { e.repeat(purgeChore, e.purge) })
 	if e.cfg.Archive != nil {
 		e.users.Go(e.indexLoop)
+		e.users.Go(e.lastListingLoop)
 		e.repeat(archiveChore, e.archiveAll)
 	}
 }
@@ -98,7 +99,7 @@ func (e *engine) archiveFailures() (failures []string) {
 	if failure, failed := e.packing.failures.Load(claimChore); failed { // The others follow from it.
 		return []string{fmt.Sprint(failure)}
 	}
-	for _, name := range []string{archiveChore, purgeChore, indexChore, listChore, shipChore, compactChore} {
+	for _, name := range []string{archiveChore, purgeChore, indexChore, listChore, shipChore, compactChore, lastListingChore} {
 		if failure, failed := e.packing.failures.Load(name); failed {
 			failures = append(failures, fmt.Sprint(failure))
 		}

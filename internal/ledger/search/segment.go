@@ -89,9 +89,12 @@ func (s *Segment) readDescription(ctx context.Context, a pack.Archive) error {
 // Retire takes the segment out of use for good.
 func (s *Segment) Retire(ctx context.Context, a pack.Archive) error { return s.mark(ctx, a, Retired) }
 
-// Delete deletes every version of a retired segment's shards, and only then its markers.
+// Delete deletes every version of a retired segment's shards, and only then its markers. It leaves a tombstone.
 func (s *Segment) Delete(ctx context.Context, a pack.Archive) error {
-	if err := s.DeleteShards(ctx, a); err != nil {
+	if err := s.put(ctx, a, tombstonePrefix+s.ID, nil); err != nil {
+		return err
+	}
+	if err := pack.DiscardAll(ctx, a, s.shardPrefix()); err != nil {
 		return err
 	}
 	for _, state := range []State{Ready, Begun, Retired} {
@@ -103,11 +106,6 @@ func (s *Segment) Delete(ctx context.Context, a pack.Archive) error {
 		return err
 	}
 	return nil
-}
-
-// DeleteShards deletes every version of a retired segment's shards.
-func (s *Segment) DeleteShards(ctx context.Context, a pack.Archive) error {
-	return pack.DiscardAll(ctx, a, s.shardPrefix())
 }
 
 // DeleteAll deletes as many as it can of some retired segments.

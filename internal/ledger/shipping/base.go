@@ -57,6 +57,9 @@ func (w *Writer) Compact(ctx context.Context) error {
 			return err
 		}
 	}
+	if w.sweepWanted.Swap(false) {
+		c.sweptAt = time.Time{}
+	}
 	if c.base == nil || time.Since(c.sweptAt) < sweepEvery {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/pack"
@@ -73,6 +74,7 @@ func (w *Writer) sweepOnce(ctx context.Context) (clean bool, _ error) {
 	if w.shippingAfter.Load() < w.compaction.base.last { // A piece from before the base may yet land.
 		return false, store.ErrBehind
 	}
+	began := time.Now()
 	names, err := w.leader.Archive.ListVersions(ctx, prefix)
 	if err != nil {
 		return false, err
@@ -100,6 +102,7 @@ func (w *Writer) sweepOnce(ctx context.Context) (clean bool, _ error) {
 		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.term, b.term), cmp.Compare(a.last, b.last))
 	})
 	w.notePurged(needless)
+	w.lastSweep.Store(&sweepListing{began: began, left: needless})
 	return len(needless) == 0, w.discard(ctx, needless, setOf(current))
 }
 
@@ -107,11 +110,34 @@ func (w *Writer) sweepOnce(ctx context.Context) (clean bool, _ error) {
 func (w *Writer) notePurged(left objects) {
 	for c := &w.compaction; len(c.unswept) > 0; c.unswept = c.unswept[1:] {
 		base := c.unswept[0]
-		if slices.ContainsFunc(left, func(o object) bool { return o.series != w.series || o.after < base.last }) {
+		if w.anyBefore(left, base.last) {
 			return
 		}
+		w.purgedBase.Store(base.last)
 		w.purged.Store(base.rev)
 	}
+}
+
+// anyBefore reports whether any of the needless objects may hold data that the base at that entry has lost.
+func (w *Writer) anyBefore(needless objects, base uint64) bool {
+	return slices.ContainsFunc(needless, func(o object) bool { return o.series != w.series || o.after < base })
+}
+
+// A sweepListing has the needless objects of which a listing found any version.
+type sweepListing struct {
+	began time.Time
+	left  objects
+}
+
+// SweptSince reports whether a listing that began after that time has found nothing from before a base. If there has been
+// no listing since, it asks for one.
+func (w *Writer) SweptSince(then time.Time, base uint64) bool {
+	listing := w.lastSweep.Load()
+	if listing == nil || listing.began.Before(then) {
+		w.sweepWanted.Store(true)
+		return false
+	}
+	return !w.anyBefore(listing.left, base)
 }
 
 // discard deletes current objects first, since a lock on one earlier version must not keep those in every listing.

@@ -83,7 +83,11 @@ type Writer struct {
 
 	compaction compaction
 	scrubbing  scrubbing
-	purged     atomic.Uint64
+	// purged and purgedBase are the revision and the entry of the last base before which a sweep has seen nothing.
+	purged, purgedBase atomic.Uint64
+	// lastSweep is what the last listing of a sweep found, and sweepWanted asks for another.
+	lastSweep   atomic.Pointer[sweepListing]
+	sweepWanted atomic.Bool
 }
 
 // NewWriter goes on from what the archive has.
@@ -142,6 +146,9 @@ func (w *Writer) Reach() uint64 { return w.objects().reach(w.series) }
 
 // Purged returns the revision up to which removed data has been seen to be in no version of any series.
 func (w *Writer) Purged() uint64 { return w.purged.Load() }
+
+// PurgedBase returns the entry at which the base of that revision ends, or a later one.
+func (w *Writer) PurgedBase() uint64 { return w.purgedBase.Load() }
 
 func (w *Writer) objects() objects {
 	w.mu.Lock()

@@ -30,6 +30,8 @@ type ArchiveRecord struct {
 	// ComparedIn is the last epoch in which the log had all that the backup has. LackedIn is the term in which it was found not to, or 0.
 	ComparedIn uint64 `json:"compared_in,string,omitzero"`
 	LackedIn   uint64 `json:"lacked_in,string,omitzero"`
+	// LastListedRev is the last removal whose data no late upload can have brought back. Release 0.7.0 drops it.
+	LastListedRev uint64 `json:"last_listed_rev,string,omitzero"`
 	// Watch is the last wait for the holder of an earlier epoch to stand still.
 	Watch HolderWatch `json:"watch,omitzero"`
 }

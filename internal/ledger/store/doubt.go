@@ -63,5 +63,5 @@ func (p *Purger) RecheckDoubts(ctx context.Context) (failures error) {
 			failures = errors.Join(failures, p.Recheck(ctx, &d.info))
 		}
 	}
-	return errors.Join(failures, p.store.deleteLateShards(ctx, firstRecheck))
+	return failures
 }

@@ -45,8 +45,6 @@ type searching struct {
 	// damaged has the ids of the segments in which a shard was found missing or altered, and damages counts them.
 	damaged sync.Map
 	damages atomic.Int64
-	// deleted has a deletedSegment for each id.
-	deleted sync.Map
 }
 
 // lookAtSegments returns a view from a listing that began after the call.

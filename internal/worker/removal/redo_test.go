@@ -19,11 +19,11 @@ import (
 // purgedTo is a ledger whose one replica has purged up to a revision.
 type purgedTo struct {
 	Ledger
-	rev atomic.Uint64
+	rev, unlistedFrom atomic.Uint64
 }
 
 func (p *purgedTo) Status(context.Context) (ledger.Status, error) {
-	return ledger.Status{Members: []ledger.Member{{Leads: true, Purged: p.rev.Load()}}}, nil
+	return ledger.Status{Members: []ledger.Member{{Leads: true, Purged: p.rev.Load(), UnlistedFrom: p.unlistedFrom.Load()}}}, nil
 }
 
 // recoveredRig has erased the watched server alice, whose enrolments a recovery has then brought back.
@@ -136,4 +136,23 @@ func TestAnErasureIsNotPurgedUntilWhatARecoveryBroughtBackIs(t *testing.T) {
 	require.NoError(t, r.service.Redo(t.Context()))
 	require.False(t, purged(rev), "the enrolments are still on the replica's disk")
 	require.True(t, purged(rev+1))
+}
+
+func TestAnErasureIsNotPurgedBeforeItsLastListing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.save(t, "alice")
+	erasure, err := r.eraser.Erase(t.Context(), "alice")
+	require.NoError(t, err)
+	_, rev, err := removals.GetWithRevision(t.Context(), r.service.Catalog, "north/"+erasure.ID)
+	require.NoError(t, err)
+	replica := &purgedTo{Ledger: r}
+	replica.rev.Store(rev)
+	r.service.Ledger = replica
+	for unlistedFrom, want := range map[uint64]bool{0: true, 1: false, rev: false, rev + 1: true} {
+		replica.unlistedFrom.Store(unlistedFrom)
+		state, err := r.eraser.Erasure(t.Context(), erasure.ID)
+		require.NoError(t, err)
+		require.Equal(t, want, state.Purged, unlistedFrom)
+	}
 }

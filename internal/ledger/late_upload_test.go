@@ -1,0 +1,84 @@
+package ledger_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/pack/packtest"
+)
+
+// saysPurged reports whether the leader knows of no upload that could undo its last removal.
+func (s shipper) saysPurged() bool {
+	status, err := s.Client().Status(patient(s.t))
+	require.NoError(s.t, err)
+	return slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Leads && m.Purged > 0 && m.UnlistedFrom > m.Purged })
+}
+
+func TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		before := maps.Collect(s.archive.Objects.Range)
+		s.save(forgotten)
+		time.Sleep(mostLost)
+		late := maps.Collect(s.archive.Objects.Range)
+		maps.DeleteFunc(late, func(name, _ any) bool { return before[name] != nil || !strings.HasPrefix(name.(string), "backup-") })
+		require.NotEmpty(t, late)
+		remove(t, s.Client(), forgotten)
+		awaitPurge(t, s.Cluster)
+
+		time.Sleep(15*time.Minute - 5*time.Second)
+		require.False(t, s.saysPurged())
+		for name, content := range late {
+			s.archive.Objects.Store(name, content)
+		}
+		for deadline := time.Now().Add(30 * time.Second); !s.saysPurged(); time.Sleep(100 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "the last listing did not come")
+		}
+		left, err := s.archive.ListVersions(t.Context(), "backup-")
+		require.NoError(t, err)
+		for name := range late {
+			require.NotContains(t, left, name)
+		}
+
+		s.restartWith(s.archive)
+		time.Sleep(time.Minute)
+		require.True(t, s.saysPurged(), "the wait is not repeated")
+	})
+}
+
+// prompt is an archive that carries out a request within a minute or never.
+type prompt struct{ pack.Archive }
+
+func (prompt) LandsWithin() time.Duration { return time.Minute }
+
+func TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShippingTo(t, 3, new(packtest.Archive))
+		for _, n := range s.Nodes {
+			n.Stop()
+			n.Archive = prompt{s.archive}
+			n.Start()
+			s.AwaitReady()
+		}
+		s.save(forgotten)
+		deposed, _ := s.Roles()
+		deposed.Freeze()
+		remove(t, s.Client(), forgotten)
+		time.Sleep(2 * time.Minute)
+		deposed.Thaw()
+		awaitPurge(t, s.Cluster)
+		time.Sleep(50 * time.Second)
+		require.False(t, s.saysPurged(), "it may have sent an upload as it woke")
+		time.Sleep(30 * time.Second)
+		require.True(t, s.saysPurged())
+	})
+}

@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/search"
+	"regioncheck/internal/ledger/store"
+)
+
+var lastListings = version.Since(version.V4, "purges that wait for late uploads")
+
+const (
+	lastListingChore = "look for late uploads"
+	lastListingPause = time.Second
+)
+
+var errBackupUnswept = fmt.Errorf("%w: the backup has not been listed without removed data since late uploads could land", store.ErrBehind)
+
+// A lastLister finishes purges. An upload that got no answer, or that a deposed leader sent, can land after a purge has seen
+// the archive clean. So the leader takes three steps for each purge:
+//
+//  1. It hears from every replica, in its own term, that it has purged. None sends the removed data after that.
+//  2. It waits for as long as the archive may take to carry out a request.
+//  3. It lists the backup, the packs and the deleted segments' shards once more, deletes what has come, and records that in the ledger.
+//
+// Only the record lasts: a new leader begins the waits again. One goroutine owns every field.
+type lastLister struct {
+	*engine
+	term uint64
+	// waits are in the order of their revisions.
+	waits []lateWait
+	// tombstonesAt is when a wait is next begun for the tombstones' sake, if there is no other.
+	tombstonesAt time.Time
+}
+
+// A lateWait is step 2 for the removals up to rev.
+type lateWait struct {
+	rev  uint64
+	ends time.Time
+	// base is an entry of the log. No object of the backup that begins at or after it has the removed data.
+	base uint64
+	// tombstones were in the archive when it began.
+	tombstones []search.Tombstone
+}
+
+func (e *engine) lastListingLoop() {
+	lister, listing := lastLister{engine: e}, chore{engine: e, name: lastListingChore}
+	for pause := lastListingPause; sleep.For(e.ctx, pause) == nil; {
+		pause = max(lastListingPause, listing.done(lister.step(e.ctx)))
+	}
+}
+
+// unlistedFrom is a Member's UnlistedFrom.
+func (e *engine) unlistedFrom() uint64 {
+	record, _, err := e.store.ArchiveRecord()
+	hasArchive := e.cfg.Archive != nil || record.Used || err != nil
+	if !hasArchive || !lastListings.On(e.store.Applied().Version) {
+		return 0
+	}
+	return record.LastListedRev + 1
+}
+
+func (l *lastLister) step(ctx context.Context) error {
+	status := l.currentStatus()
+	if status.Term != l.term {
+		*l = lastLister{engine: l.engine, term: status.Term, tombstonesAt: time.Now().Add(pack.LandsWithin(l.cfg.Archive))}
+	}
+	if !status.Leader || !lastListings.On(l.store.Applied().Version) {
+		return nil
+	}
+	record, _, err := l.store.ArchiveRecord()
+	if err != nil {
+		return err
+	}
+	if err := l.beginWait(ctx, record.LastListedRev); err != nil {
+		return err
+	}
+	if len(l.waits) == 0 || time.Now().Before(l.waits[0].ends) {
+		return nil
+	}
+	if err := l.listAgain(ctx, l.waits[0], record.LastListedRev); err != nil {
+		return err
+	}
+	l.waits = l.waits[1:]
+	return nil
+}
+
+// beginWait takes step 1, if there is anything new to wait for.
+func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
+	awaitedRev := listedRev
+	if len(l.waits) > 0 {
+		awaitedRev = max(awaitedRev, l.waits[len(l.waits)-1].rev)
+	}
+	tombstonesDue := len(l.waits) == 0 && time.Now().After(l.tombstonesAt)
+	purged, partly, _ := l.purgeProgress(true)
+	ownRev := max(purged, partly.Rev)
+	if ownRev <= awaitedRev && !tombstonesDue {
+		return nil
+	}
+	rev, heard := l.purgedByAll(ctx, ownRev)
+	if !heard || rev <= awaitedRev && !tombstonesDue {
+		return nil
+	}
+	wait := lateWait{rev: rev}
+	if l.ships() {
+		writer := l.shipment.writer.Load()
+		if writer == nil || writer.Purged() < rev {
+			return nil
+		}
+		wait.base = writer.PurgedBase()
+	}
+	tombstones, err := search.Tombstones(ctx, l.cfg.Archive)
+	if err != nil {
+		return err
+	}
+	wait.tombstones = tombstones
+	wait.ends = time.Now().Add(pack.LandsWithin(l.cfg.Archive))
+	l.tombstonesAt = wait.ends
+	if rev > awaitedRev || len(tombstones) > 0 {
+		l.waits = append(l.waits, wait)
+	}
+	return nil
+}
+
+// purgedByAll lowers a revision to the last that every other replica has purged, but for any pack that is lost or locked.
+// It returns false unless all of them follow this term.
+func (l *lastLister) purgedByAll(ctx context.Context, rev uint64) (_ uint64, heard bool) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	for _, replica := range l.store.Applied().Membership.Replicas {
+		if replica.Name == l.cfg.Identity.Name {
+			continue
+		}
+		link := l.peers.all()[replica.Name]
+		if link == nil {
+			return 0, false
+		}
+		var m entry.Member
+		reply, err := link.Call(ctx, nil, rpc.KindStatus, nil)
+		if err != nil || json.Unmarshal(reply, &m) != nil || m.Term != entry.Elections(l.term) || m.History != entry.HistoryOf(l.term) {
+			return 0, false
+		}
+		rev = min(rev, max(m.Purged, m.PartlyPurged.Rev))
+	}
+	return rev, true
+}
+
+// listAgain takes step 3.
+func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uint64) error {
+	if wait.rev <= listedRev {
+		if err := l.purger.DeleteLateShards(ctx, wait.tombstones); !errors.Is(err, pack.ErrKept) { // A lock is no failure until it holds up a purge.
+			return err
+		}
+		return nil
+	}
+	if writer := l.shipment.writer.Load(); l.ships() && (writer == nil || !writer.SweptSince(wait.ends, wait.base)) {
+		return errBackupUnswept
+	}
+	if err := l.purger.DeleteLateShards(ctx, wait.tombstones); err != nil {
+		return err
+	}
+	if err := l.purger.PurgeLatePacks(ctx, wait.rev); err != nil {
+		return err
+	}
+	if err := l.changeArchiveRecord(func(r *store.ArchiveRecord) { r.LastListedRev = max(r.LastListedRev, wait.rev) }); err != nil {
+		return fmt.Errorf("%w: %w", store.ErrBehind, err)
+	}
+	return nil
+}
