@@ -12,8 +12,27 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/pack"
-	"regioncheck/internal/ledger/pack/packtest"
 )
+
+// landsWithin is no multiple of the minute between the backup's ordinary sweeps, which would hide a missing last listing.
+const landsWithin = 30 * time.Second
+
+// prompt is an archive that carries out a request within that time or never.
+type prompt struct{ pack.Archive }
+
+func (prompt) LandsWithin() time.Duration { return landsWithin }
+
+func startShippingPromptly(t *testing.T, replicas int) shipper {
+	t.Helper()
+	s := startShipping(t, replicas)
+	for _, n := range s.Nodes {
+		n.Stop()
+		n.Archive = prompt{s.archive}
+		n.Start()
+		s.AwaitReady()
+	}
+	return s
+}
 
 // saysPurged reports whether the leader knows of no upload that could undo its last removal.
 func (s shipper) saysPurged() bool {
@@ -24,8 +43,9 @@ func (s shipper) saysPurged() bool {
 
 func TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		s := startShipping(t, 1)
-		time.Sleep(mostLost)
+		s := startShippingPromptly(t, 1)
+		s.takeArchive(s.member())
+		time.Sleep(time.Minute)
 		before := maps.Collect(s.archive.Objects.Range)
 		s.save(forgotten)
 		time.Sleep(mostLost)
@@ -35,12 +55,12 @@ func TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt(t *testing.T) {
 		remove(t, s.Client(), forgotten)
 		awaitPurge(t, s.Cluster)
 
-		time.Sleep(15*time.Minute - 5*time.Second)
+		time.Sleep(landsWithin - 5*time.Second)
 		require.False(t, s.saysPurged())
 		for name, content := range late {
 			s.archive.Objects.Store(name, content)
 		}
-		for deadline := time.Now().Add(30 * time.Second); !s.saysPurged(); time.Sleep(100 * time.Millisecond) {
+		for deadline := time.Now().Add(15 * time.Second); !s.saysPurged(); time.Sleep(100 * time.Millisecond) {
 			require.True(t, time.Now().Before(deadline), "the last listing did not come")
 		}
 		left, err := s.archive.ListVersions(t.Context(), "backup-")
@@ -55,30 +75,19 @@ func TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt(t *testing.T) {
 	})
 }
 
-// prompt is an archive that carries out a request within a minute or never.
-type prompt struct{ pack.Archive }
-
-func (prompt) LandsWithin() time.Duration { return time.Minute }
-
 func TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		s := startShippingTo(t, 3, new(packtest.Archive))
-		for _, n := range s.Nodes {
-			n.Stop()
-			n.Archive = prompt{s.archive}
-			n.Start()
-			s.AwaitReady()
-		}
+		s := startShippingPromptly(t, 3)
 		s.save(forgotten)
 		deposed, _ := s.Roles()
 		deposed.Freeze()
 		remove(t, s.Client(), forgotten)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(2 * landsWithin)
 		deposed.Thaw()
 		awaitPurge(t, s.Cluster)
-		time.Sleep(50 * time.Second)
+		time.Sleep(landsWithin - 5*time.Second)
 		require.False(t, s.saysPurged(), "it may have sent an upload as it woke")
-		time.Sleep(30 * time.Second)
+		time.Sleep(15 * time.Second)
 		require.True(t, s.saysPurged())
 	})
 }

@@ -98,7 +98,7 @@ func NewWriter(ctx context.Context, leader Leader) (w *Writer, err error) {
 	if w.series, w.key, err = leader.series(ctx); err != nil {
 		return nil, err
 	}
-	// A proof can give up entries that an earlier leader of the same epoch had shipped.
+	// A proof of release 0.7.0 can give up entries that an earlier leader of the same epoch had shipped.
 	if err := leader.CheckLog(ctx, pack.Claim{Turn: w.series.turn, History: w.series.history}); err != nil {
 		return nil, err
 	}

@@ -138,7 +138,7 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 }
 
 // Reclaim is for the leader of a term whose log has parted from the archive's. If its own epoch holds the archive, it begins a new
-// turn, and so a new backup. Within an epoch only a proof gives entries up, and none that a coordinator has returned.
+// turn, and so a new backup. Within an epoch only release 0.7.0 gives entries up, by a proof, and none that a coordinator has returned.
 func (p *Purger) Reclaim(ctx context.Context, term uint64) error {
 	archive, applied, mark := p.store.opts.Archive, p.store.Applied(), p.store.Mark()
 	claim, err := pack.ReadClaim(ctx, archive)
