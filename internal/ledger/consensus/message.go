@@ -77,8 +77,8 @@ type standing struct {
 	// widening and sees are what Node.widening and Node.seen return, and members is the digest of its applied membership.
 	// Only an answer has them, and none of release 0.7.0.
 	widening, sees, members uint64
-	// spare is Config.Spare's, in those answers too.
-	spare bool
+	// spare is Config.Spare's, and stalled is Node.stalled's, in those answers too.
+	spare, stalled bool
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -103,6 +103,9 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 		tail = &raftpb.Message{Index: &s.widening, RejectHint: &s.sees, Vote: &s.members}
 		if s.spare {
 			tail.Term = new(uint64(1))
+		}
+		if s.stalled {
+			tail.LogTerm = new(uint64(1))
 		}
 		for _, run := range s.foundingRuns { // Release 0.6.0 ignores these.
 			tail.Entries = append(tail.Entries, &raftpb.Entry{Index: &run})
@@ -145,7 +148,8 @@ func Decode(b []byte) (Message, error) {
 		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
 		m.standing.durableSum = m.raft.GetCommit()
 		m.standing.widening, m.standing.sees = m.raft.GetIndex(), m.raft.GetRejectHint()
-		m.standing.members, m.standing.spare = m.raft.GetVote(), m.raft.GetTerm() == 1
+		m.standing.members = m.raft.GetVote()
+		m.standing.spare, m.standing.stalled = m.raft.GetTerm() == 1, m.raft.GetLogTerm() == 1
 		for _, e := range m.raft.GetEntries() {
 			m.standing.foundingRuns = append(m.standing.foundingRuns, e.GetIndex())
 		}

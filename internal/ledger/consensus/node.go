@@ -150,6 +150,7 @@ type Node struct {
 	reopened   bool // it started with all that an intact run of this process had acknowledged
 	installing bool // the run is over but for its writes
 	gap        *gap
+	disk       diskWork
 	progress   noting
 	recovery   recovery
 	election   election

@@ -44,9 +44,28 @@ type liveness struct {
 	seenAt, vouchedAt int
 	// closed says that it has closed its connection since.
 	closed bool
-	// durable is the end of its written log, by its last answer.
-	durable entry.Position
 }
+
+// diskWork follows a replica's own writes.
+type diskWork struct {
+	writing int // how many have been handed out, and are not done
+	movedAt int // the tick at which one was last done, or the disk was last idle
+}
+
+func (d *diskWork) begin(now int) {
+	if d.writing == 0 {
+		d.movedAt = now
+	}
+	d.writing++
+}
+
+func (d *diskWork) finish(now int) {
+	d.writing--
+	d.movedAt = now
+}
+
+// stalled reports whether the disk has work, and has finished none of late.
+func (n *Node) stalled() bool { return n.disk.writing > 0 && n.ticks-n.disk.movedAt > vouchTicks }
 
 // suspended reports whether this replica must not count the named voter. That is rules 2 and 4.
 func (n *Node) suspended(name string) bool {
@@ -121,10 +140,9 @@ func (n *Node) askedTooEarly() bool {
 // noteWork takes a peer's answer. One whose log is damaged, or whose disk finishes none of its writes, is as good as silent.
 func (n *Node) noteWork(p *peer, m Message) {
 	a := m.standing
-	if writes := a.durable == a.last || a.durable != p.liveness.durable; writes && !a.damaged {
+	if !a.stalled && !a.damaged {
 		p.liveness.seenAt, p.liveness.closed = n.ticks, false
 	}
-	p.liveness.durable = a.durable
 	for i, replica := range m.view.Replicas {
 		if a.sees>>i&1 == 1 && !n.suspended(p.name) {
 			n.peer(replica.Name).liveness.vouchedAt = n.ticks

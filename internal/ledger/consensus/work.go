@@ -65,6 +65,7 @@ func (n *Node) Done(r Receipt) {
 		n.applied, n.appliedAt = r.applied, n.ticks
 	} else {
 		n.progress.noted = r.noted
+		n.disk.finish(n.ticks)
 		n.answerWaiting()
 	}
 	n.out.Reopen = n.out.Reopen || r.reopens
@@ -145,6 +146,7 @@ func (n *Node) push(w Write) {
 	w.State, w.View, w.Commit = n.state, n.known, n.commit
 	n.noteProgress(&w)
 	n.written, n.saved = n.state, n.known
+	n.disk.begin(n.ticks)
 	n.out.Writes = append(n.out.Writes, w)
 }
 
