@@ -65,6 +65,20 @@ func TestRandomSuspensions(t *testing.T) {
 		t.Run(fmt.Sprintf("twins among %d replicas", replicas), func(t *testing.T) {
 			eachSeed(t, *seeds/2, func(seed uint64) *sim { return simulate(seed, replicas, 0, Config{}, hastily, withTwins) })
 		})
+		t.Run(fmt.Sprintf("old disks beside those that missed a commit among %d replicas", replicas), func(t *testing.T) {
+			eachSeed(t, *seeds/2, func(seed uint64) *sim {
+				s := newService(t, seed, replicas, Config{Suspending: suspending.Suspending, hasten: 2 + int(seed%3)})
+				s.violation = s.suffer(false)
+				return s.sim
+			})
+		})
+		t.Run(fmt.Sprintf("a twin beside a bare majority among %d replicas", replicas), func(t *testing.T) {
+			eachSeed(t, *seeds/2, func(seed uint64) *sim {
+				s := newService(t, seed, replicas, Config{Suspending: suspending.Suspending, hasten: 2 + int(seed%3)})
+				s.violation = s.sufferTwins()
+				return s.sim
+			})
+		})
 		t.Run(fmt.Sprintf("snapshots among %d replicas", replicas), func(t *testing.T) {
 			eachSeed(t, *seeds/2, func(seed uint64) *sim {
 				return simulate(seed, replicas, 0, Config{}, hastily, func(s *sim) { s.packEvery = 20 })
