@@ -227,7 +227,7 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 	}
 	switch p, appends := n.member(m.GetTo()), m.GetType() == raftpb.MsgApp; {
 	case p == nil: // the phantom
-	case p.got == 0 || p.uninformed:
+	case p.got == 0 || p.uninformed || n.mayCountEarlierRun(p):
 		n.askForToken(p)
 	case appends && n.dropEmpty && len(m.GetEntries()) == 0:
 	case appends && n.feeds(p):

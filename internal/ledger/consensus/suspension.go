@@ -27,6 +27,8 @@ import (
 // log. So by rule 2 it used a quorum of C's active voters, unless it had applied a later change, and the first such change was itself
 // committed by one of those quorums. Only a minority of the disks are old or empty, so each such quorum has a voter that forgot
 // nothing, and the round hears it. Its answer covers the term and the entry, or else shows the change.
+// An entry can also be committed after that answer, on an earlier run's acknowledgement, by a leader that the round has not heard.
+// Only a suspended leader is unheard, and mayCountEarlierRun keeps the others from helping it until it has dropped that run.
 //
 // The price is that a suspended voter cannot stand in for an active one that fails before it has been reinstated. If it could, an
 // old disk and the failed voter would later look just like a ledger that had lost power.

@@ -153,6 +153,7 @@ func (n *Node) push(w Write) {
 func (n *Node) noteAppended(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		n.notePending(e)
+		n.membershipIndex = min(n.membershipIndex, e.GetIndex()-1) // The entry may replace a change of members.
 		if n.last = (entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}); e.GetType() == raftpb.EntryConfChange {
 			n.membershipIndex = e.GetIndex()
 		}

@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// copyOf returns a function that restarts a replica as it is now, credentials and all.
+func (s *sim) copyOf(m *machine) (putBack func()) {
+	old, view, noted := m.disk.clone(), m.view, m.progress
+	return func() {
+		s.crash(m)
+		m.disk, m.view, m.progress, m.forgetful = old.clone(), view, noted, true
+		s.start(m)
+	}
+}
+
+func changesMembers(sent Message) bool {
+	return slices.ContainsFunc(sent.raft.GetEntries(), func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange })
+}
+
+// A start does without a suspended voter even if that leads, and so still holds what the earlier run acknowledged.
+func TestASuspendedLeaderCountsNoEarlierRun(t *testing.T) {
+	s, m := serving(t, 3, suspending)
+	a, b, c := m[0], m[1], m[2]
+	campaigns := func(from string, sent Message) bool { return sent.raft.GetType() == raftpb.MsgPreVote && from != c.name }
+
+	// c has its own suspension, and so the whole log. It wins the election that follows a's restart.
+	s.change(t, a, a.node.membership.Suspend([]string{c.name}))
+	s.step()
+	s.powerCut(a)
+	s.packets = nil
+	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) || changesMembers(sent) }
+	require.True(t, s.until(200, func() bool { return s.leader() == c && len(c.node.pending) > 0 }), "%s", s)
+	putBackA, putBackB := s.copyOf(a), s.copyOf(b)
+
+	// a acknowledges the reinstatement and a verdict, and recovers on an old disk and b's word before b has them.
+	s.blocked = func(from, to string, sent Message) bool {
+		return campaigns(from, sent) || to == b.name && len(sent.raft.GetEntries()) > 0 || from == b.name && to == c.name && sent.kind != kindRaft
+	}
+	s.propose(c)
+	s.run(2)
+	require.Equal(t, c.node.last, a.node.durable)
+	s.hears = func(from, to *machine) bool { return from == b || to == b }
+	putBackA()
+	require.True(t, s.until(10, func() bool { return !a.forgetful }), "%s", s)
+
+	// b has them too, before its next greeting tells c of a's start. Then b's disk goes back.
+	s.blocked = func(from, to string, sent Message) bool {
+		return campaigns(from, sent) || from == b.name && (to == a.name || sent.kind != kindRaft)
+	}
+	s.run(5)
+	s.isolate(c)
+	s.packets, s.blocked = nil, nil
+	putBackB()
+	require.True(t, s.commits(resumesWithin) || s.violation != nil, "%s", s)
+	require.NoError(t, s.violation)
+}
+
+// The index of the change that it lost may be far beyond the end of the log.
+func TestALeaderThatOnceLostAChangeOfMembersStillSuspends(t *testing.T) {
+	s, m := serving(t, 3, suspending)
+	s.isolate(m[0])
+	for range 100 {
+		s.propose(m[0])
+	}
+	s.change(t, m[0], m[0].node.membership.With(entry.Replica{Name: "a", Addr: "moved:1"}))
+	require.True(t, s.until(100, func() bool { return s.leader() != nil && s.leader() != m[0] }))
+	s.isolate()
+	require.True(t, s.serves(200))
+	s.on(s.leader(), func(n *Node) { require.True(t, n.HandOverTo(m[0].name)) })
+	require.True(t, s.until(100, func() bool { return s.leader() == m[0] }))
+	s.kill(m[2])
+	require.True(t, s.until(suspendedWithin, func() bool { return s.membership.Suspends(m[2].name) }))
+}
