@@ -94,10 +94,10 @@ func TestAStatementMarksTheDaysThatAnEarlierReleaseCounted(t *testing.T) {
 func TestNoServerIsConfirmedWhileTheFoldWaitsForClocksThatWentBack(t *testing.T) {
 	r := newRigOn(t, catalogtest.NewAt(version.V1))
 	r.enrol("a", "abroad")
-	r.fail(time.Hour)
+	r.fail(clockSlack / 2) // From further ahead it would be rewound.
 	r.check("a", honest)
 	r.check("abroad", casper)
-	r.fail(-time.Hour)
+	r.fail(-clockSlack / 2)
 	assert.Equal(t, []string{"unprovable service_outage", "outside"}, []string{r.state("a"), r.state("abroad")})
 }
 

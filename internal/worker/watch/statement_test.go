@@ -294,4 +294,10 @@ func TestAnIncidentCitesOnlyAVerdictOfThePeriod(t *testing.T) {
 	assert.Empty(t, cited(fromMs+dayMs))
 	r.check("a", casper)
 	assert.Equal(t, []string{r.saved[0].ID.String(), r.saved[1].ID.String()}, []string{cited(fromMs), cited(fromMs + dayMs)})
+
+	r.skip(24 * time.Hour)
+	r.step(time.Hour)
+	r.check("a", casper)
+	r.step(-time.Hour)
+	assert.Empty(t, cited(fromMs+2*dayMs), "wrong clocks dated it after the period")
 }
