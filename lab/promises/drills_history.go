@@ -156,15 +156,21 @@ func (d *drill) catalogAfterForce() {
 }
 
 // deleteARunningFolder takes the data folder from the leader's only follower, whose open files still take writes.
+// A file stands in its place for a while, or the follower would at once fill a new folder from the leader.
 func (d *drill) deleteARunningFolder() {
 	_, followers := d.settled()
 	d.kill(followers[1])
 	d.serves("with one replica dead")
-	d.must(errors.Join(os.Rename(d.data(followers[0]), d.spare(followers[0])), os.RemoveAll(d.spare(followers[0]))))
+	folder, away := d.data(followers[0]), d.spare(followers[0])
+	d.must(errors.Join(os.Rename(folder, away), os.WriteFile(folder, nil, 0o600), os.RemoveAll(away)))
 	d.wait(time.Second)
 	d.stops("while the only follower's folder is deleted")
 	d.kill(followers[0]) // It is starting afresh too, which the trace must show.
-	d.revive(followers...)
+	d.must(os.Remove(folder))
+	d.revive(followers[0])
+	d.settled(followers[1])
+	d.serves("once a deleted folder had been filled again beside a dead replica")
+	d.revive(followers[1])
 	d.settled()
 	d.serves("after a deleted folder has been filled again")
 }

@@ -1,0 +1,60 @@
+# Suspending a silent voter
+
+This takes the place of [the coordinators' proof](restart-beside-a-dead-replica.md), which [is gone](committed-is-final.md).
+
+## The problem
+
+A replica cannot tell that its disk is old, so its start must hear from every voter that can have made a quorum with it. After the loss of a zone, one more restart
+therefore stopped the ledger until somebody forced it. The proof needed every coordinator's process, and a lost zone takes coordinators with it.
+
+A model's trials of 0.7.0, in fake time, removed the dead replicas by hand:
+
+| Replicas | Fault | 0.7.0 | No proof | No proof, dead ones removed |
+|---|---|---|---|---|
+| 3 or 5 | One dead, then a power cut | stops | stops | 0.4 s |
+| 3 | One dead, another restarts | 0.5 s | stops | 0.1 s |
+| 5 | One dead, two restart | 0.5 s | stops | 0.1 s |
+| 5 | Two dead, a third restarts | 0.5 s | stops | 0.4 s |
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| Option | Why not |
+|---|---|
+| Remove the dead voter, or make it a learner | Five less two leaves a quorum of two, so a verdict could be returned from two disks of five. A purge would not wait for a removed one |
+| Make it a learner, with a phantom voter in its seat | The quorum keeps its size. But Raft changes voters when an entry is applied, and the rule must bind when it is appended. And a learner cannot campaign, though it may hold the only whole log |
+| Have a coordinator decide, as for spares | It needs a coordinator, a look every 5 s, and a second opinion of who is alive |
+| **Keep it a Raft voter, and drop its votes and acknowledgements** | Built. Raft's quorums are only ever narrowed, so its own proofs stand |
+
+`consensus/suspension.go` has the four rules and the argument. What shaped them:
+
+- **A suspension binds when it is appended.** If it bound when applied, the leader and the suspended voter could commit it and later entries between them. The leader's old disk and the third replica would then go on without those.
+- **A reinstatement binds when it is applied, and any log that has it unapplied makes a start wait for all.** The active voters commit it, so one good disk among them always shows it.
+- **A suspended voter may lead,** on a quorum of the others' votes. It can have been reinstated and hold entries that no other good disk has, while nobody knows that the reinstatement was committed.
+- **Any replica's word keeps a voter active.** Otherwise one cut link to the leader would make the leader's death stop the ledger.
+- **A dead process is suspended in 200 ms, and a silent one in 4 s.** Suspending a dead one costs next to nothing, since its start needs a working majority anyway. One that is only cut off could have stood in at once.
+
+Spares used to take the dead replica's vote by removing it for the hours of the copy, and adding it again if it returned. It now stays suspended until the spare has caught up.
+
+## The price
+
+A suspended voter cannot stand in. If c is suspended, b dies and c returns, then a and c are a majority and must wait for b or a force. No rule can avoid that: if they could go on,
+a's old disk and b would later look like a ledger that had lost power while c was dead. 0.7.0 served in that case if c had only been cut off.
+
+A force gives that guard up for the replicas that it leaves out, so they must return on empty folders.
+
+Open challenges still expire when most replicas restart at once. Within the fault model they need not. But the replica that kept running cannot tell that the others committed nothing without it and were then all put back,
+and the end of the epoch is what prevents a second verdict then.
+
+## Wrong guesses
+
+| Guess | What showed it wrong | Now |
+|---|---|---|
+| A hung disk shows in an answer, as a log that is ahead of what is written | 5 of about 2,500 seeds of the zone simulation. The disk hung on a write with no entries, and was then sent none | The replica says that it has stalled |
+| A suspension can be a change of members like any other | 13 tests of forces. A force refuses a log from before the last change, which every suspended survivor has. A client also knew a second founding by its first membership | Both look past suspensions |
+| No learner should get a vote that raises the quorum beside a dead voter | The test that replaces every replica adds first and removes second, as an operator may | Only a spare waits |
+
+## Results
+
+RESULTS
