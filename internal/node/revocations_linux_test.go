@@ -221,10 +221,10 @@ func TestACutOffConsoleTakesNoRevokedAPIKey(t *testing.T) {
 		c := start(t, 1, 2, 5)
 		key := decoded[api.APIKey](c, "api-keys", "create", "--scope", "monitor")
 		time.Sleep(10 * time.Second)
-		c.cutBetween("c2", "l1")
-		c.must("api-keys", "revoke", key.ID, "--url", c.URLs[0])
+		c.cutBetween("c1", "l1")
+		c.must("api-keys", "revoke", key.ID, "--url", c.URLs[1])
 
-		c.URLs = c.URLs[1:]
+		c.URLs = c.URLs[:1]
 		err := c.client(key.Secret).Do(t.Context(), http.MethodGet, "/v1/console/key", nil, nil)
 		simtest.Current().Shape(nil)
 		require.Error(t, err)
