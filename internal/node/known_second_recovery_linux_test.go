@@ -86,7 +86,9 @@ func recoverOnce(t *testing.T, archive *packtest.Archive, dir string, replacesKe
 	c.takeCredentials(made)
 	replica.Bucket = withoutBases{archive}
 	c.runWith("l1", replica)
-	c.run("c1")
+	for _, name := range []string{"c1", "v1", "v2", "v3"} {
+		c.run(name)
+	}
 	c.await("nodes", "list")
 
 	id, state, err := credentials.Load(c.Credentials("l1"))
