@@ -173,7 +173,12 @@ func (c *cluster) join(name, token string) {
 // command runs regioncheck as the operator, unless args give another key.
 func (c *cluster) command(args ...string) (code int, stdout, stderr string) {
 	var out, errs bytes.Buffer
-	shared := []string{"--url", strings.Join(c.URLs, ","), "--ca", c.CAFile, "--api-key", c.AdminKey}
+	var shared []string
+	for _, flag := range [][]string{{"--url", strings.Join(c.URLs, ",")}, {"--ca", c.CAFile}, {"--api-key", c.AdminKey}} {
+		if !slices.Contains(args, flag[0]) {
+			shared = append(shared, flag...)
+		}
+	}
 	code = cli.Run(c.t.Context(), slices.Concat(shared, args), nil, &out, &errs)
 	return code, strings.TrimSpace(out.String()), errs.String()
 }
