@@ -52,7 +52,7 @@ A second reader (a model) found these easier to pass than the originals.
 | Those with `cobalt/two-towns.sh` or `servers/rig.py` | Verifiers within 25 km are now [one metro](bugs/one-metro-three-names.md), so the ring is six times as wide, with an `error_km` of 40. Larger discs make a false flag less likely |
 | Those that age verdicts | They also move the monotonic clocks, since a leap of the wall clocks no longer expires anything |
 | Three of a force on a minority, and `answers/force-without-coordinator` | The force is now refused, so they go on as an operator would. They do not check why it was refused |
-| `libraries/sign-out-clears-travel` | Its sessions share a store. Without one it still breaks, which is a known issue |
+| `libraries/sign-out-clears-travel` | Its sessions share a store. Without one it broke, until a session [required one](session-store.md) |
 | `faults/going-back` | It goes back to 0.5.1 and not 0.2.0, with the replicas' lists |
 | `recover/take-archive-does-nothing`, `cobalt/long-list-repeated` | Their set-ups repeat changes that get retry-later |
 | `libraries/feed-least-age-after-restore` | Three more days pass before the erasure |

@@ -27,7 +27,7 @@ func (a *app) checkCommand() *cobra.Command {
 		Short: "Check whether this machine is inside a region",
 		Long: `Ask for a challenge, let its verifiers time this machine, and print the saved verdict.
 With no hint it may check a second time, aimed by the first. Of several regions, --device chooses one.
-The exit code is 0 only for CONFIRMED, clear of any exclusion zones.`,
+The exit code is 0 only for CONFIRMED, clear of any exclusion zones, and with no doubt against it.`,
 		Example: `  regioncheck check US-OH --subject alice --hint 39.96,-83.00
   regioncheck check DE --key server.key --json
   regioncheck check US-CO US-NJ --device 39.74,-104.99 --accuracy-km 0.05 --near-km 2500`,
@@ -111,7 +111,7 @@ func (a *app) proveCommand() *cobra.Command {
 		Short: "Answer a challenge that a tenant has asked for",
 		Long: `Let a challenge's verifiers time this machine, submit their reports, and print the saved verdict.
 It needs no API key. With - the challenge is read from standard input.
-The exit code is 0 only for CONFIRMED, clear of any exclusion zones.`,
+The exit code is 0 only for CONFIRMED, clear of any exclusion zones, and with no doubt against it.`,
 		Example: `  regioncheck prove challenge.json --key subject.key`,
 		Args:    cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
