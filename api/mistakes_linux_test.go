@@ -81,6 +81,10 @@ func (s *server) badBodies(t *testing.T) {
 	}
 	s.refused(t, s.request(t, s.tenantKey, "POST /v1/challenges", `{"region":"US-CO","subject":"a"}`), api.CodeBadKey, "missing")
 	s.refused(t, s.request(t, s.tenantKey, "PUT /v1/regions/mine", "{}"), api.CodeBadRegion, "")
+	for _, route := range []string{"PUT /v1/regions/mine", "PUT /v1/regions/US-CO/zones"} {
+		const file = `{"type":"FeatureCollection","a":1,"b":2,"c":3,"features":[]}`
+		s.refused(t, s.request(t, s.tenantKey, route+"?ignore_member=a&ignore_member=c", file), api.CodeBadRegion, `has the member "b", which`)
+	}
 	s.refused(t, s.request(t, "", "POST /v1/verdicts", `{"token":"x"}`), api.CodeBadToken, "")
 	s.refused(t, s.request(t, "", "POST /v1/verdicts", `{"token":"`+token+`","reports":["AQ=="]}`), api.CodeBadReport, "reports[0]")
 	s.refused(t, s.request(t, "", "POST /v1/verdicts/batch", "["+strings.Repeat("0,", 100_000)+"0]"), api.CodeTooLarge, "64 items")
@@ -117,6 +121,13 @@ func (s *server) badAddressing(t *testing.T) {
 	s.refused(t, s.request(t, s.tenantKey, "GET /challenges", nil), api.CodeNotFound, "/v1/openapi.yaml")
 	s.refused(t, s.request(t, s.tenantKey, "GET /v1/verdicts/7", nil), api.CodeBadRequest, "not a challenge's id")
 	s.refused(t, s.request(t, s.tenantKey, "GET /v1/audit?limit=ten", nil), api.CodeBadRequest, "from 1 to 1000")
+	for _, route := range []string{
+		"GET /v1/usage?from=2027-01-01&from=2027-01-02", "POST /v1/undrain?node=a&node=b&only_leases=true&only_leases=false",
+		"POST /v1/undrain?node=a&force=false&force=true",
+	} {
+		s.refused(t, s.request(t, s.AdminKey, route, nil), api.CodeBadRequest, "may be given only once")
+	}
+	s.refused(t, s.request(t, s.AdminKey, "GET /v1/usage?from=%zz", nil), api.CodeBadRequest, "the query is malformed")
 	s.refused(t, s.request(t, s.tenantKey, "GET /v1/regions/US-ZZ", nil), api.CodeUnknownRegion, "US-ZZ")
 	got := s.refused(t, s.request(t, s.tenantKey, "GET /v1/challenges", nil), api.CodeMethodNotAllowed, "takes POST")
 	assert.Equal(t, "POST", got.header.Get("Allow"))

@@ -76,6 +76,7 @@ func TestZonesRechecksAndTravelFromUploadToVerify(t *testing.T) {
 	run(0, "region recheck US-CO --remove")
 	run(1, "region zones show US-CO")
 	assert.NotContains(t, check(0, "39.74,-104.99 --subject ann"), "zones")
+	assert.Contains(t, check(3, "39.74,-104.99 --subject rack --device-flag remote_control"), "device_flagged")
 	run(0, "audit export all.jsonl")
 	assert.Regexp(t, fmt.Sprintf(`VERIFIED: verdicts 1 to %d\b`, saved), run(0, "verify all.jsonl --lab --key "+lab.AuditKey))
 	assert.Regexp(t, `(?s)zones.*recheck.*zones.*recheck`, run(0, "audit changes"))

@@ -170,6 +170,9 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 	if err != nil {
 		return err
 	}
+	if err := checkQuery(plain.URL.RawQuery); err != nil {
+		return err
+	}
 	r.exchange, r.catalog, r.log = e, rt.catalog, rt.Log
 	defer r.cleanUp()
 	if to.scope != Public {
@@ -241,17 +244,13 @@ func (r *Request) Query(known ...string) (url.Values, error) { return r.QueryWit
 
 // QueryWithList is Query for a route that also takes parameters which may be repeated.
 func (r *Request) QueryWithList(lists []string, known ...string) (url.Values, error) {
-	query, err := url.ParseQuery(r.URL.RawQuery)
+	query, err := parseQuery(r.URL.RawQuery, lists)
 	if err != nil {
-		return nil, api.Refuse(api.CodeBadRequest, "the query is malformed: %.200v", err)
+		return nil, err
 	}
-	for name, given := range query {
-		switch {
-		case slices.Contains(lists, name):
-		case !slices.Contains(known, name):
+	for name := range query {
+		if !slices.Contains(lists, name) && !slices.Contains(known, name) {
 			return nil, api.Refuse(api.CodeBadRequest, "%.40q: the parameters are %s", name, strings.Join(slices.Concat(lists, known), ", "))
-		case len(given) > 1:
-			return nil, api.Refuse(api.CodeBadRequest, "%q may be given only once", name)
 		}
 	}
 	return query, nil
