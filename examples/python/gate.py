@@ -272,7 +272,7 @@ def check_want(want: Want) -> None:
     require(want.max_age_ms > 0, "bad_want", "max_age_ms must be above zero")
     require(policy.min_verifiers in (0, 4, 5, 6, 7, 8), "bad_want", "min_verifiers must be from 4 to 8")
     require(set(want.near_despite) <= set(STATED_DOUBTS), "bad_want", f"near_despite takes only {STATED_DOUBTS}")
-    require(set(want.confirmed_despite) <= set(AGAINST_CONFIRMED), "bad_want", f"confirmed_despite takes only {AGAINST_CONFIRMED}")
+    require(set(want.confirmed_despite) <= set(AGAINST_CONFIRMED), "bad_want", f"confirmed_despite takes {AGAINST_CONFIRMED}")
     for name in policy.waive:
         require(name in WAIVERS and not getattr(policy, name) and not policy.two_anchors, "bad_want", f"cannot waive {name}")
 
