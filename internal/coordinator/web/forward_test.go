@@ -100,14 +100,18 @@ func TestAForwardedRequestArrivesWholeAndItsChangeIsSeenByTheNextAsk(t *testing.
 			})
 		})
 	})
-	header, text := call(t.Context(), p.public, "a", "PUT /x%2Fy?b=1;c", strings.NewReader("body"))
-	assert.Equal(t, `"a x/y b=1;c body 127.0.0.1"`+"\n", text)
+	header, text := call(t.Context(), p.public, "a", "PUT /x%2Fy?c=%41&b=1", strings.NewReader("body"))
+	assert.Equal(t, `"a x/y c=%41&b=1 body 127.0.0.1"`+"\n", text)
 	assert.Equal(t, []string{"no-store"}, header.Values("Cache-Control"))
 	assert.Empty(t, header.Get(markHeader))
 	assert.Equal(t, "read by worker front", p.frontMarks.required+" "+p.workerMarks.required)
 	_, seen := catalog.Tenants.Get(p.front.catalog.Snapshot(), "made")
 	assert.True(t, seen)
 
+	for query, refusal := range map[string]string{"b=1;c": "the query is malformed", "b=1&b=2": "may be given only once"} {
+		_, text = call(t.Context(), p.public, "a", "PUT /x?"+query, nil)
+		assert.Contains(t, text, refusal)
+	}
 	_, text = call(t.Context(), p.private, "a", "PUT /x", nil)
 	assert.Contains(t, text, "only the coordinator")
 	p.private.Close()
