@@ -75,3 +75,53 @@ Wrong guesses:
 - That every step can do with a few cores. The console's 400 verifiers and 9,000 servers had not started after three minutes on four. That step gets 26. Like the kernel's stamps, which need three, it fails on a small machine.
 
 Commit 8cff8e7d has the old script and the old runner of planted bugs.
+
+## For 0.8.0
+
+By 0.7.0 a whole run took 1,601 to 1,723 s on 32 cores, and two of eight submissions had been refused for a test that failed by chance. The aim was 1,200 s.
+No table of those runs was kept. A run now leaves its table in `dist/ci/times.txt`, with the cores that each step kept busy, and `promises.log` ends with each scenario's time.
+
+### The order
+
+The options were weighed in a model of `steps.sh`, and **not in whole runs**. Its times are those above, raised by guess for the tests added since, and each is drawn 400 times between 0.75 and 1.3 times that.
+They leave out about 200 s of compiling. For the old order the model gives 1,715 s with those, which fits the runs.
+
+| Order of the steps that start clusters | Median, s | 9 in 10 within, s |
+|---|---|---|
+| That of 0.7.0 | 1,515 | 1,657 |
+| Without `roll`, with `quiet`, `faults` and `zone`, and with scenarios that give back their cores | 1,426 | 1,636 |
+| That, with 20 cores for the promises | 1,439 | 1,638 |
+| That, with 16, so that `planted` starts at once. **Taken** | 1,266 | 1,361 |
+| As the last, with the race detector's tests in two steps | 1,273 | 1,369 |
+
+In the model `planted` was the longest path. It needs six cores, smaller steps took each that came free, and so it began only when a long step had ended.
+Now the cores are booked nearly all the time: the steps' cores times their seconds, over 32, is about 1,270 s. **So no order reaches 1,200 s with the compiling. Expect about 1,450.**
+What is left is to book fewer. The table's last column will show which steps that are no drills leave theirs idle.
+
+Within the promises:
+
+- Scenarios start strictly in turn, so one that waited for nine cores held up the rest. The wide ones now go first, and the short ones last. That list is from reading the drills' waits. To time them four at once on two cores failed: they starved.
+- A scenario kept its cores while its record was judged, which took 36 of 284 s in `upgrade`, and 10 of 82 s in `rush`. One core judges nearly as fast: 40 s for the first. So it keeps only one.
+
+Not tried: to let tests in fake time soak up the drills' idle cores at a low priority. A coordinator's worker has a low priority too, and [that has failed drills](#lanes).
+
+### The rush
+
+`rush` made its overload with links of 1 MB/s, so smaller saves would have eased it unnoticed. It now first makes 1,000 of its saves on free links, and counts the bytes between replicas, less those of a quiet time as long.
+
+| Saves a second that the link is sized for | Link | Verdicts in the rush's median second |
+|---|---|---|
+| 1,500, a first guess | 1.66 MB/s | 1,041 |
+| 900. **Taken**, since it gives the old link | 0.99 MB/s | 523 |
+
+Each is one run. The two measured a save at 1,108 and 1,103 bytes. A run now also fails unless it asks for four times what is saved.
+
+### Tests that failed by chance
+
+In `internal/node`, a test in real time could meet a coordinator's retry-later at any call of the API. To repeat that answer in the rig's client would need a hook in the product's client, and would hide it from the tests that want it.
+So 19 of those tests now run in fake time, where nothing stalls, with their assertions as they were. Each takes about a second or less, where it took 2 to 26.
+Eleven in `make test` still start nodes in real time, since they use real sockets, proxies or processes.
+
+`TestWhatIsFullEverywhereIsNotTriedElsewhere` moved too. Stopped for 0.2 s after every 20 ms, it failed 6 runs of 12 before, and none after.
+
+The lab's scenarios and the full link on real sockets are now `make test-quiet`, which has a step and cores of its own.

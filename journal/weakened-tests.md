@@ -23,7 +23,7 @@ Second readers (models) found these looser.
 | The drill `retention` | Its days pass on both clocks, since a leap of the wall clocks no longer expires anything. Only the tests of `internal/worker/removal` play such a leap |
 | The drills' `restore` and `recover` | They may also ask for `--accept-loss` if they are not given the ledger's archive. The drill `archive` failed on that new refusal. No drill requires it |
 | `TestARestoredLedgerServesNobodyUntilItHasTheArchivesErasuresAndRevocations` | Its last restart no longer has to serve while the bucket is down, since a new epoch now waits for the archive |
-| The drills' `take-archive` | It is always given `--accept-loss`, so only `.ci/runbooks faults` would notice a false report that the archive has more. `.ci/run` does not play that |
+| The drills' `take-archive` | It is always given `--accept-loss`, so only `.ci/runbooks faults` would notice a false report that the archive has more. `.ci/run` has played that since 0.8.0 |
 | A rehearsal's erasure in the drill `archive` | It must now fail, and still hide its subject. Any error passes, and so does a wait of 6 s |
 | The model of recovery | The product's design need not end a power cut beside an absent replica, nor restarts in turn while a zone is away. The largest searches with no twin, force or change of members are still of 0.6.0's design |
 | `.ci/upgrade` | It begins at 0.5.1. Only the drill `upgrade` begins at 0.6.0 |

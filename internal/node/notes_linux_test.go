@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/ledger/store"
-
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/store"
 )
 
 // awaitTrouble waits until status fails, and has that many lines with the text.
@@ -28,7 +28,10 @@ func (c *cluster) awaitTrouble(text string, lines int) {
 }
 
 func TestStatusNamesNodesWhoseCredentialsAreCopiedInAtEachStart(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testStatusNamesNodesWhoseCredentialsAreCopiedInAtEachStart)
+}
+
+func testStatusNamesNodesWhoseCredentialsAreCopiedInAtEachStart(t *testing.T) {
 	c, secrets := start(t, 1, 1, 4), t.TempDir()
 	names := []string{"l1", "c1", "v1"}
 	restart := func(meanwhile func(folder, secret string)) {
@@ -71,7 +74,10 @@ func (c *cluster) lastStart(name string) string {
 }
 
 func TestStatusNamesAVerifierThatCannotSaveItsMarks(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testStatusNamesAVerifierThatCannotSaveItsMarks)
+}
+
+func testStatusNamesAVerifierThatCannotSaveItsMarks(t *testing.T) {
 	c := start(t, 1, 1, 4)
 	marks := filepath.Join(c.Credentials("v1"), "ledger-marks")
 	c.stop("v1")
@@ -85,7 +91,10 @@ func TestStatusNamesAVerifierThatCannotSaveItsMarks(t *testing.T) {
 }
 
 func TestStatusNamesAReplicaThatCannotNoteChanges(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testStatusNamesAReplicaThatCannotNoteChanges)
+}
+
+func testStatusNamesAReplicaThatCannotNoteChanges(t *testing.T) {
 	c := start(t, 1, 1, 4)
 	list := filepath.Join(c.Credentials("l1"), store.NoteFile)
 	require.Eventually(t, func() bool { return os.RemoveAll(list) == nil && os.Mkdir(list, 0o700) == nil }, patience, tick)
