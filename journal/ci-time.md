@@ -125,3 +125,35 @@ Eleven in `make test` still start nodes in real time, since they use real socket
 `TestWhatIsFullEverywhereIsNotTriedElsewhere` moved too. Stopped for 0.2 s after every 20 ms, it failed 6 runs of 12 before, and none after.
 
 The lab's scenarios and the full link on real sockets are now `make test-quiet`, which has a step and cores of its own.
+
+### `make test` on two cores
+
+The aim was ten minutes, by fake time. **It holds with a full build cache, and is missed with an empty one.** Each figure is one run, on two cores of a machine with a load of 60 to 170.
+
+| | Build, s | Most tests, s | Quiet tests, s | All, s |
+|---|---|---|---|---|
+| 0.7.0, all compiled | | 387 | 112 | 499 |
+| After these changes, with an empty cache. Tests of `internal/node` failed from another cause, and waited two minutes | 134 | 554 | 117 | 805 |
+
+The guess that the tests mostly wait was wrong. In the 387 s they used 708 s of processor, which is 91% of both cores. Most of the waiting is already in fake time, and the rest overlaps.
+
+| Processor seconds at 0.7.0 | |
+|---|---|
+| `internal/ledger` | 171 |
+| `cmd/regionlab` | 85 |
+| `internal/cli` | 64 |
+| `internal/node` | 60 |
+| The next, `internal/ledger/consensus` | 26 |
+| Compiling the programs, and then compiling and linking the tests | 244, and 420 |
+
+A profile of 110 of the ledger's tests is flat. Its largest part is TLS handshakes, with 18%, and none of those tests took over 3.1 s.
+
+| Option | Gain by itself | |
+|---|---|---|
+| `GOGC=400` for the tests' compiler | 420 to 338 s of processor | Taken. The tests and their nodes do not inherit it |
+| Collect as seldom in a test in fake time | 5% and 13% in two tests | Taken |
+| `GOMAXPROCS=1` in such a test | 14% and 26% in the same two | No: its goroutines would never run at once |
+| No debug data | 48 s of 570 | No: `bin/` would lack it, or be compiled twice |
+| Move more to `make test-long` | | No: that only hides the time |
+
+With an empty cache, compiling alone takes about five minutes of two cores. So ten minutes would need the tests to compute 40% less.
