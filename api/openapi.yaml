@@ -3768,7 +3768,7 @@ components:
       type: object
       required: [region, hash, from, to]
       properties:
-        owner: {type: string, enum: [shared, tenant], description: Who drew it. Missing in statements of releases up to 0.7.0.}
+        owner: {$ref: '#/components/schemas/BorderOwner', description: Missing in statements of releases up to 0.7.0.}
         within: {$ref: '#/components/schemas/Circle', description: It holds all of the region.}
         region: {type: string}
         hash: {type: string}
@@ -4002,6 +4002,10 @@ components:
         nodes: {type: array, items: {type: string}}
         safe_to_lose: {type: boolean}
         reasons: {type: array, items: {type: string}, description: Why it is not safe.}
+    BorderOwner:
+      description: Who drew a border.
+      type: string
+      enum: [shared, tenant]
     Upgrade:
       description: Which formats and rules the cluster uses.
       type: object
