@@ -18,7 +18,7 @@ const (
 	StateUnconfirmed ServerState = "unconfirmed"
 	// StateUnprovable means not confirmed, through no fault of the server that can be seen.
 	StateUnprovable ServerState = "unprovable"
-	// StateSilent means no verdict for two intervals in which the service worked, or none yet.
+	// StateSilent means no verdict for two intervals with no known outage, or none yet.
 	StateSilent ServerState = "silent"
 )
 

@@ -69,10 +69,12 @@ A 0.7.0 worker may go on from whatever this one has stored.
 
 Slots and distances are a tail of the record, which only days that begin at cluster version 4 have. This release adds no slots to an earlier day, because 0.7.0 would give credit for them as if they had passed its score.
 So the day of the upgrade has a weak bound. While a 0.7.0 worker runs it can still sign its own alerts, and it has no excuses for what newer coordinators refuse. Such days are marked `counted_earlier`.
+On a real cluster, statements were taken in turn from coordinators of both releases, through a roll, a return and the finish. No figure fell, and both programs verified each.
 
 ## What it costs
 
 - A host no longer has the service's signed word that a gap was not its fault.
 - An overload, a dead balancer, a few verifiers without UDP or a long list at intervals of seconds can raise alerts about honest servers. `--public-url` makes the balancer's failure an outage.
 - The alert `slow_answers` is easier to dodge: clean slots of other data lower the score, and a server that was never confirmed has none. Its statement shows both.
+- A town's verifiers that lost UDP for 35 s cost its twelve honest servers 6 to 8 clean slots each, with no incident. 0.7.0 left those slots out.
 - At an interval of 5 s a confirmation spans two slots, so one slow slot can cost confirmed time. From 10 s it takes four in a row.

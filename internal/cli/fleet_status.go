@@ -28,7 +28,7 @@ func (a *app) fleetStatusCommand() *cobra.Command {
   outside      REJECTED, and not confirmed since
   unconfirmed  not confirmed, with round trips that its stated site does not explain
   unprovable   not confirmed, through no fault of the server that can be seen
-  silent       no verdict for two intervals in which the service worked, or none yet
+  silent       no verdict for two intervals with no known outage, or none yet
 
 A confirmed server needs attention too if it has a cause: its key answered from two places, it is away from its site, or
 it has the address of a distant one.

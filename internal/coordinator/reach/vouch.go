@@ -1,6 +1,6 @@
 package reach
 
-// This file tells verifiers whose UDP or WebSocket is blocked from a coordinator whose own is. Only the first excuses agents.
+// This file tells verifiers whose UDP or WebSocket is blocked from a coordinator whose own is. Only the first is an outage for agents.
 
 import (
 	"slices"
