@@ -42,7 +42,7 @@ Spares used to take the dead replica's vote by removing it for the hours of the 
 A suspended voter cannot stand in. If c is suspended, b dies and c returns, then a and c are a majority and must wait for b or a force. No rule can avoid that: if they could go on,
 a's old disk and b would later look like a ledger that had lost power while c was dead. 0.7.0 served in that case if c had only been cut off.
 
-A force gives that guard up for the replicas that it leaves out, so they must return on empty folders.
+A force gives that guard up for the replicas that it leaves out, so they [must return on empty folders](bugs/given-up-replica-beside-an-old-disk.md).
 
 Open challenges still expire when most replicas restart at once. Within the fault model they need not. But the replica that kept running cannot tell that the others committed nothing without it and were then all put back,
 and the end of the epoch is what prevents a second verdict then.
@@ -54,7 +54,21 @@ and the end of the epoch is what prevents a second verdict then.
 | A hung disk shows in an answer, as a log that is ahead of what is written | 5 of about 2,500 seeds of the zone simulation. The disk hung on a write with no entries, and was then sent none | The replica says that it has stalled |
 | A suspension can be a change of members like any other | 13 tests of forces. A force refuses a log from before the last change, which every suspended survivor has. A client also knew a second founding by its first membership | Both look past suspensions |
 | No learner should get a vote that raises the quorum beside a dead voter | The test that replaces every replica adds first and removes second, as an operator may | Only a spare waits |
+| The round hears whoever leads | A tester, which was a model, scripted a loss that no seed had found. A suspended leader is not asked, so it kept an earlier run's acknowledgement and committed on it | Nobody helps a suspended voter until it has dropped the same runs |
+| A voter that answers can commit | The same tester restarted one voter while another was still refilling. The suspension could not commit, and bound the leader until that one had caught up | The leader suspends only while the rest keep up |
+| The index of the last change of members is never stale | The same tester: a leader whose log had lost one suspended nobody | It follows the log |
 
 ## Results
 
-RESULTS
+`.ci/zone` on real processes, from a start to the next verdict, with about 0.4 s of the script's own check. These are single runs on a machine that was heavily loaded by other work. The lost zone was silent, and had the leader and a coordinator.
+
+| Lost with the zone | Replicas | One more restarts | All that are left restart |
+|---|---|---|---|
+| No verifier | 3 | 1.2 s | 2.7 and 3.1 s |
+| One of five verifiers | 3 | 2.3 to 2.8 s, once 4.1 s | 3.8 to 4.0 s |
+| One of five verifiers | 5 | 2.1 s | 3.8 s |
+
+So the aim of 3 s after a power cut is missed when a verifier is dead too. The replicas have a leader after 0.35 s. The rest is three waits in turn, of a second each: a replica's for coordinators' marks, the verifiers' before they dial
+again, and the coordinator's for a verifier that it expects. They guard against rollbacks and voided reports, and were left alone.
+
+`bad-night --scale 0.05` paused for 0.67 and 0.59 s at its two restarts beside a lost zone, and kept every promise.

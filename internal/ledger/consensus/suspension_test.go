@@ -338,3 +338,16 @@ func TestAForceGoesOnFromASuspendedSurvivorUnlessTheMembersHaveChanged(t *testin
 		}
 	}
 }
+
+func TestAnAnswerCarriesWhatSuspensionsDependOn(t *testing.T) {
+	sent := Message{
+		kind: kindAnswer, standing: standing{widening: 7, sees: 5, members: 9, spare: true, stalled: true},
+		view: entry.View{Membership: entry.Membership{Replicas: []entry.Replica{{Name: "a", Suspended: true}, {Name: "b", Learner: true}}}},
+	}
+	encoded, err := sent.Append(nil)
+	require.NoError(t, err)
+	got, err := Decode(encoded)
+	require.NoError(t, err)
+	require.Equal(t, sent.standing, got.standing)
+	require.Equal(t, sent.view, got.view)
+}

@@ -1,0 +1,7 @@
+# A replica that a force gave up can resume the replaced ledger
+
+- **Found by** reasoning about [suspensions](../suspended-voters.md), and again by a tester, which was a model. **Open**, outside the fault model: the runbook says to start such a replica only on an empty folder.
+- **Shows:** c is suspended, b dies, and a and c are forced. Later a returns on a disk and credentials from before the force, b is started on its own disk, and c is out of reach. a and b then lead the replaced history.
+  A coordinator that has served the forced history refuses them, and so does one that has heard a witness of it.
+- **Why nothing could tell:** a and b are in exactly the state of a ledger that lost power while c was dead, and that ledger must go on without c.
+- **Test:** `TestKnownAReplicaThatAForceGaveUpResumesTheOldHistoryBesideAnOldDisk`.
