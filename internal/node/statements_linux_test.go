@@ -18,7 +18,7 @@ import (
 	"regioncheck/internal/base/simtest"
 )
 
-// A seed fixes the faults, but neither the agents' pauses nor the slots' moments, and takes half a minute.
+// A seed fixes the faults, but neither the agents' pauses nor the slots' moments, and takes about ten seconds.
 var statementSeeds = flag.Int("statement-seeds", 1, "how many runs of watched servers under random faults to play")
 
 // ownFaults are of some coordinators or some of a town's verifiers. One coordinator is always well, and so are the west's verifiers,
@@ -52,9 +52,6 @@ func (c *towns) halt(names []string) (restart func()) {
 }
 
 func TestStatementsAndFeedsTellWhatAgentsDidUnderRandomFaults(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes half a minute")
-	}
 	t.Parallel()
 	for seed := range uint64(*statementSeeds) {
 		simtest.Run(t, fmt.Sprint("seed ", seed), func(t *testing.T) {

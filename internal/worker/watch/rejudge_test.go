@@ -119,10 +119,10 @@ func TestACallerThatHangsUpLetsNoVagueRejectionReplaceASharpOne(t *testing.T) {
 	r.serve(interval)
 	require.Equal(t, api.Rejected, r.check("a", attempt{at: casper.at, access: 1200 * time.Microsecond}))
 	ctx, hangUp := context.WithCancel(t.Context())
-	r.Service.Ledger = withoutFirst{r, func(context.Context) { hangUp() }}
+	r.Ledger = withoutFirst{r, func(context.Context) { hangUp() }}
 	_, err := r.status(ctx, cobalt)
 	require.Error(t, err)
-	r.Service.Ledger = r
+	r.Ledger = r
 	assert.Equal(t, "outside", r.delayUnder(42))
 }
 
