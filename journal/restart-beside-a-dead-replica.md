@@ -2,7 +2,7 @@
 
 **Superseded:** release 0.8.0 deleted the proof, so that [a committed entry is final](committed-is-final.md).
 
-A majority now goes on beside an absent replica, once the coordinators prove that it holds all that they returned. The design was first chosen in [a model](../lab/check/recovery/README.md), and then
+A majority now goes on beside an absent replica, once the coordinators prove that it holds all that they returned. The design was first chosen in a model (`lab/check/recovery` at 99dcf0a2, deleted with the proof), and then
 [simplified as it was built](#what-was-built). The model also found [a bug](bugs/answer-from-before-a-commit.md) in the old rules, which are called "today" below, and testing that fix found [another](bugs/emptied-folder-forgets-its-term.md).
 
 This is the design of release 0.6.0, which was unsound. [A proof that binds](binding-proof.md) has what changed.

@@ -1,6 +1,6 @@
 # Five replicas lost a committed entry when two were put back
 
-- **Found by** random walks in [the model of recovery](../../lab/check/recovery/README.md), which was written to check another design. It was then played on the real `consensus.Node`. **Fixed.**
+- **Found by** random walks in the model of recovery (`lab/check/recovery` at 99dcf0a2), which was written to check another design. It was then played on the real `consensus.Node`. **Fixed.**
 - **Showed:** b acknowledges an entry and its machine is put back. It asks its peers, and c answers. c then takes the entry, and the leader commits with b's old acknowledgement.
   The leader's machine is put back, and c is cut off. b hears the rest, closes its round on c's old answer, and is elected without the entry.
   Coordinators' marks would have stopped the ledger as rolled back, but the promise is that a minority of lost disks costs nothing.
