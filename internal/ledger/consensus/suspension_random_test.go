@@ -26,16 +26,19 @@ func (s *sim) suspensions() (count int) {
 	return count
 }
 
-// checkQuorum finds an entry that is applied before a majority of all the voters have written it.
+// checkQuorum finds an entry that is applied before a majority of all the voters have written it, not counting the suspended ones.
 func (s *sim) checkQuorum(at int) {
 	e, holders := s.committed[at], 0
-	for _, name := range s.membership.Voters() {
-		if d := s.machine(name).disk; s.machine(name).forgetful || len(d.entries) > at && same(d.entries[at], e) {
+	membership := (&disk{entries: s.committed}).membershipAt(uint64(at))
+	for _, name := range membership.Voters() {
+		m := s.machine(name)
+		holds := len(m.disk.entries) > at && same(m.disk.entries[at], e)
+		if (holds || m.forgetful) && !membership.Suspends(name) {
 			holders++
 		}
 	}
-	if holders < s.membership.Quorum() {
-		s.violate("small quorum: entry %d is applied, and %d replicas have it", at+1, holders)
+	if holders < membership.Quorum() {
+		s.violate("small quorum: entry %d is applied, and %d active replicas have it", at+1, holders)
 	}
 }
 
