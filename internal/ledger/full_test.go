@@ -199,3 +199,32 @@ func TestFullDisksTakeTheEntryThatAnOperatorsReadNeeds(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+func TestAReplicaThatReturnsMakesAMajorityBesideAFullDisk(t *testing.T) {
+	t.Parallel()
+	for name, fillsFirst := range map[string]bool{"it filled first": true, "it filled meanwhile": false} {
+		simtest.Run(t, name, func(t *testing.T) {
+			cluster := ledgertest.Start(t, 3)
+			c := cluster.Client()
+			_, followers := cluster.Roles()
+			full, absent := followers[0], followers[1]
+			fill := func() {
+				setFree(1<<20, full)
+				awaitProblem(cluster, full, "the disk is full")
+			}
+			if fillsFirst {
+				fill()
+			}
+			save(t, c, proposal(c, "north", "ann"))
+			absent.Kill()
+			time.Sleep(6 * time.Second)
+			fill()
+			time.Sleep(time.Second)
+			_, err := c.Save(within(t, time.Second), proposal(c, "north", "bob"))
+			require.Error(t, err)
+			absent.Start()
+			_, err = c.Save(within(t, 10*time.Second), proposal(c, "north", "cy"))
+			require.NoError(t, err)
+		})
+	}
+}

@@ -138,6 +138,7 @@ type Node struct {
 	saved           entry.View         // as last handed out to write
 	membershipIndex uint64             // of the last entry that proposed one
 	pending         []entry.Membership // that the rest of the log makes, in order
+	trial           entry.Position     // the end of this leader's log when it found a voter gone, until it suspends it
 	peers           map[uint64]*peer
 	generations     entry.Generations
 	mustKnow        entry.Generations // see requireGenerations

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"regioncheck/internal/ledger/entry"
 )
@@ -208,11 +209,33 @@ func (n *Node) tickSuspension() {
 	gone := slices.DeleteFunc(n.active(), func(name string) bool { return !n.isGone(name) })
 	switch {
 	case len(back)+len(gone) == 0:
+		n.trial = entry.Position{}
 	case !n.seesQuorum(): // The change would not commit, and would bind this replica meanwhile.
+		n.trial = entry.Position{}
 	case len(back) > 0:
+		n.trial = entry.Position{}
 		_, _ = n.ProposeMembership(n.membership.Reinstate(back)) // tried again on the next tick
 	default:
-		_, _ = n.ProposeMembership(n.membership.Suspend(gone))
+		n.suspendAfterTrial(gone)
+	}
+}
+
+// suspendAfterTrial waits until the other voters have shown that they can commit. One that answers may be hours behind, or have
+// a full disk. A suspension would then stop the ledger for that long, even if the voters that are gone came back at once.
+func (n *Node) suspendAfterTrial(gone []string) {
+	if n.trial.Term != n.state.Term {
+		n.trial = n.last
+	}
+	var holders int
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		counts := func(name string) bool { return entry.RaftID(name) == id && !slices.Contains(gone, name) }
+		if id != n.id && p.Match >= n.trial.Index && slices.ContainsFunc(n.active(), counts) {
+			holders++
+		}
+	})
+	if n.makesQuorum(holders) {
+		n.trial = entry.Position{}
+		_, _ = n.ProposeMembership(n.membership.Suspend(gone)) // tried again on a later tick
 	}
 }
 

@@ -28,7 +28,9 @@ func changesMembers(sent Message) bool {
 func TestASuspendedLeaderCountsNoEarlierRun(t *testing.T) {
 	s, m := serving(t, 3, suspending)
 	a, b, c := m[0], m[1], m[2]
-	campaigns := func(from string, sent Message) bool { return sent.raft.GetType() == raftpb.MsgPreVote && from != c.name }
+	campaigns := func(from string, sent Message) bool {
+		return sent.raft.GetType() == raftpb.MsgPreVote && from != c.name
+	}
 
 	// c has its own suspension, and so the whole log. It wins the election that follows a's restart.
 	s.change(t, a, a.node.membership.Suspend([]string{c.name}))
@@ -77,4 +79,67 @@ func TestALeaderThatOnceLostAChangeOfMembersStillSuspends(t *testing.T) {
 	require.True(t, s.until(100, func() bool { return s.leader() == m[0] }))
 	s.kill(m[2])
 	require.True(t, s.until(suspendedWithin, func() bool { return s.membership.Suspends(m[2].name) }))
+}
+
+// Otherwise a voter could hold a term from after a recovery, and still count the run before it.
+func TestNoTermReachesAVoterThatHasNotHeardOfARestart(t *testing.T) {
+	s, m := serving(t, 5, Config{})
+	unaware, term := m[4], m[4].term()
+	s.blocked = func(_, to string, sent Message) bool { return to == unaware.name && !sent.kind.replicates() }
+	s.powerCut(m[3])
+	require.True(t, s.until(50, m[3].node.caughtUp))
+	s.on(m[0], func(n *Node) { require.True(t, n.HandOverTo(m[1].name)) })
+	s.run(40)
+	require.Greater(t, m[1].term(), term)
+	require.Equal(t, term, unaware.term())
+	s.blocked = nil
+	require.True(t, s.serves(200))
+}
+
+// The force has ended the suspension, so that voter may have made a quorum since.
+func TestAForcesTermMakesARestartWaitForEveryVoter(t *testing.T) {
+	s, m := withSuspended(t, 3, 1)
+	s.kill(m[1])
+	s.isolate()
+	s.run(100)
+	s.blocked = func(_, _ string, sent Message) bool { return sent.kind.replicates() }
+	s.force(m[0])
+	s.isolate(m[2])
+	s.start(m[1])
+	s.run(10)
+	require.Equal(t, []string{m[2].name}, m[1].node.Waiting())
+}
+
+func TestARestartWaitsForAVoterThatItsOwnLogReinstates(t *testing.T) {
+	s, m := withSuspended(t, 3, 1)
+	s.isolate(m[1:]...)
+	s.change(t, m[0], m[0].node.membership.Reinstate([]string{m[2].name}))
+	s.run(2)
+	s.powerCut(m[0])
+	s.isolate(m[2])
+	s.run(100)
+	require.Equal(t, []string{m[2].name}, m[0].node.Waiting())
+}
+
+// The suspension could not commit until the other had caught up, which can take hours, and the leader would not count the voter meanwhile.
+func TestAVoterIsNotSuspendedWhileTheRestCannotCommit(t *testing.T) {
+	for _, behind := range []bool{true, false} {
+		s, m := serving(t, 3, suspending)
+		s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && len(sent.raft.GetEntries()) > 0 }
+		if behind {
+			require.True(t, s.commits(10))
+		}
+		s.kill(m[2])
+		if !behind { // It has all that is committed, and takes no more.
+			s.propose(m[0])
+		}
+		s.run(40)
+		s.start(m[2])
+		require.True(t, s.commits(resumesWithin), "%s", s)
+
+		s.kill(m[2])
+		s.run(40)
+		s.blocked = nil
+		require.True(t, s.until(40, func() bool { return s.membership.Suspends(m[2].name) }))
+	}
 }
