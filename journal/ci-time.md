@@ -128,11 +128,12 @@ The lab's scenarios and the full link on real sockets are now `make test-quiet`,
 
 ### `make test` on two cores
 
-The aim was ten minutes, by fake time. **It holds with a full build cache, and is missed with an empty one.** Each figure is one run, on two cores of a machine with a load of 60 to 170.
+The aim was ten minutes, by fake time. **It holds with a full build cache, and is missed with an empty one.** Each figure is one run, on two cores of a machine with a load of 30 to 170.
 
 | | Build, s | Most tests, s | Quiet tests, s | All, s |
 |---|---|---|---|---|
 | 0.7.0, all compiled | | 387 | 112 | 499 |
+| After these changes, all compiled. Two packages, of 23 s of processor, were run apart and are not counted. The quiet tests are from a run of their own | | 328 | 120 | 448 |
 | After these changes, with an empty cache. Tests of `internal/node` failed from another cause, and waited two minutes | 134 | 554 | 117 | 805 |
 
 The guess that the tests mostly wait was wrong. In the 387 s they used 708 s of processor, which is 91% of both cores. Most of the waiting is already in fake time, and the rest overlaps.
