@@ -51,11 +51,12 @@ and the end of the epoch is what prevents a second verdict then.
 
 | Guess | What showed it wrong | Now |
 |---|---|---|
-| A hung disk shows in an answer, as a log that is ahead of what is written | 5 of about 2,500 seeds of the zone simulation. The disk hung on a write with no entries, and was then sent none | The replica says that it has stalled |
+| A hung disk shows in an answer, as a log that is ahead of what is written | 5 of some 3,000 seeds of the zone simulation. The disk hung on a write with no entries, and was then sent none | The replica says that it has stalled |
 | A suspension can be a change of members like any other | 13 tests of forces. A force refuses a log from before the last change, which every suspended survivor has. A client also knew a second founding by its first membership | Both look past suspensions |
 | No learner should get a vote that raises the quorum beside a dead voter | The test that replaces every replica adds first and removes second, as an operator may | Only a spare waits |
 | The round hears whoever leads | A tester, which was a model, scripted a loss that no seed had found. A suspended leader is not asked, so it kept an earlier run's acknowledgement and committed on it | Nobody helps a suspended voter until it has dropped the same runs |
 | A voter that answers can commit | The same tester restarted one voter while another was still refilling. The suspension could not commit, and bound the leader until that one had caught up | The leader suspends only while the rest keep up |
+| A promotion is harmless beside a suspended voter | A testers' script restarts a voter just as a learner has caught up. The promotion stayed in the leader's log, so the start waited for the dead voter | The leader promotes only while it sees a quorum |
 | The index of the last change of members is never stale | The same tester: a leader whose log had lost one suspended nobody | It follows the log |
 
 ## Results

@@ -40,6 +40,9 @@ func (n *Node) promote() {
 	if n.ticks%quorumTicks != 0 {
 		return
 	}
+	if len(n.membership.Suspended()) > 0 && !n.seesQuorum() {
+		return // The change would not commit, and would make the next start wait for the suspended voters.
+	}
 	for _, replica := range n.membership.Replicas {
 		if replica.Learner && n.peer(replica.Name).whole && n.keepsUp(replica.Name, behindTicks) && !n.waitsForRemoval(replica.Name) {
 			replica.Learner = false

@@ -351,3 +351,18 @@ func TestAnAnswerCarriesWhatSuspensionsDependOn(t *testing.T) {
 	require.Equal(t, sent.standing, got.standing)
 	require.Equal(t, sent.view, got.view)
 }
+
+func TestAVoterThatRestartsAsALearnerCatchesUpNeedNotHearASuspendedOne(t *testing.T) {
+	s := newSim(1, 3, 1, suspending)
+	require.True(t, s.serves(200))
+	leader := s.leader()
+	rest := slices.DeleteFunc(slices.Clone(s.machines[:3]), func(m *machine) bool { return m == leader })
+	s.kill(rest[1])
+	s.run(20)
+	s.change(t, leader, leader.node.membership.With(entry.Replica{Name: "d", Learner: true}))
+	require.True(t, s.until(200, func() bool { return leader.node.peer("d").whole }))
+	s.kill(rest[0])
+	s.run(3 * quorumTicks)
+	s.start(rest[0])
+	require.True(t, s.commits(resumesWithin), "%s", s)
+}
