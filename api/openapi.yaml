@@ -3719,7 +3719,7 @@ components:
         slow: {type: integer, description: Those that had a verdict and were not clean.}
         missed: {type: integer, description: 'Those that had none, or that an edit or the end of the period cut short.'}
         unnoticed_per_mille: {type: integer, description: The same as unnoticed_percent in thousandths. Missing for days that were counted earlier.}
-        unclean_runs: {type: integer, description: 'The runs of 18 slots or more with none clean. If there are any, the longest is given.'}
+        unclean_runs: {type: integer, description: 'The runs of 18 slots or more with none clean. If there are any, the longest is given. One that spans several rows of a server is counted in the last.'}
         longest_unclean_from: {type: string, format: date-time}
         longest_unclean_ms: {type: integer, format: int64}
         unnoticed_percent: {type: integer, description: 'How much of the data its host could have kept far outside throughout, and still got this row.'}

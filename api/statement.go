@@ -169,6 +169,7 @@ type Sampling struct {
 	UnnoticedPercent  int `json:"unnoticed_percent"`
 	UnnoticedPerMille int `json:"unnoticed_per_mille,omitzero"`
 	// UncleanRuns counts the runs of UncleanRun slots or more with none clean. If there are any, the longest is given.
+	// A run that spans several of a server's rows is counted in the last, and its length leaves out any gap.
 	UncleanRuns        int       `json:"unclean_runs,omitzero"`
 	LongestUncleanFrom time.Time `json:"longest_unclean_from,omitzero"`
 	LongestUncleanMs   int64     `json:"longest_unclean_ms,omitzero"`

@@ -28,12 +28,12 @@ A test folds random events with and without outages, and requires the same times
 ## Moved data
 
 A slot is clean if one of two verifiers that were fixed beforehand signed no slow answer. With a share m abroad, of which 5% can be guessed, one verifier's 93 blocks are all near with the chance (1 − 0.95 m)⁹³.
-The bound is the least m for which so many clean slots have a chance under 1%. It uses Chernoff's bound on the binomial, which is four lines, and a test holds it to the exact tail.
+The bound is the least m for which so many clean slots have a chance under 1%. It uses Chernoff's bound on the binomial, widened by 2√n [for a host that chooses when to stop](#a-second-reading), and tests hold it to the exact chances.
 
 | Clean of 576 | The reviewer's figure | Built, rounded up to 0.1% | 0.7.0 |
 |---|---|---|---|
 | 97% | 0.3% | 0.4% | 1% if all were counted, else 5% |
-| 81% | 0.75% | 0.8% | 5% |
+| 81% | 0.75% | 0.9% | 5% |
 | 70% | 1.0% | 1.1% | 5%, or 50% once flagged |
 
 ## Attempts to break it
@@ -50,6 +50,23 @@ The bound is the least m for which so many clean slots have a chance under 1%. I
 | Draw a wide border called `DE` | The heading says whose it is and where it lies, and `verify --border` refuses it |
 
 A slot across midnight is counted in neither day. Counting it at its start would have given an honest server a missed slot on most days, since a stored day cannot change.
+
+## A second reading
+
+A tester who wrote none of it (a model) then got four false things signed. Each has a test that failed first.
+
+| Attempt | Signed | Cure |
+|---|---|---|
+| Edit the site's name, or take the label off for 1 ms, in the middle of an hour abroad | No server had 18 slots in a row that were not clean, since runs were counted within a row. The first test had skipped that line for a host that edits. | A run goes on through a server's rows and gaps |
+| End a row, by an edit or by asking for a statement, as soon as the slots have been lucky | With 1% abroad, a bound of 1% or less in 2.8 days of 100, or 4.5 months of 100, where the text promised 1 | A bound that holds after every slot at once: 0.23 and 0.26 in 100. A clean day stays at 0.2%, 81% clean goes from 0.8% to 0.9%. |
+| Keep everything abroad, add delay, and have one witness lie | A small bound, beside "if one lied, up to 50% could". INCONCLUSIVE slots are clean too, and 0.7.0 had asked for a confirmation. | A row with no confirmation says 100% again. That costs an honest server that can never be confirmed its bound. |
+| After a REJECTED, draw a border or make the interval 24 h | Up to two days as "a check proved neither". So did a CONFIRMED before a longer interval. | That time has no verdict |
+
+The tester also worked six servers' times out from an export of a real cluster, through crashes of agents, of both coordinators and of most replicas, frozen verifiers and a loss of 25% of UDP.
+They agreed to the millisecond, but for a slot that the enrolment had cut. So they did through a roll from 0.7.0, a return and the finish, but for a step of the clocks of 1 ms.
+The only alert that was signed came from a 0.7.0 worker, about an agent that had been stopped. On the day of the upgrade the slots stand still once 0.7.0 has gone, beside the bound that it had given, so the text now says that.
+
+Three tests of serving slots had gone with the excuses' files, though their code had stayed. They are back.
 
 ## Outside
 

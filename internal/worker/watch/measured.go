@@ -85,26 +85,77 @@ func (m *measured) maxKmOutside() *int {
 	return new(m.KmOutside)
 }
 
-// sampling is for a row that lasted some time. A single confirmation shows that over half of the data was inside.
-func (m *measured) sampling(lasted span, slotMs int64, confirmed, guessable bool) *api.Sampling {
-	perMille := state.UnnoticedPerMille(m.Slots, m.Clean)
-	if guessable {
-		perMille = 1000
-	} else if confirmed {
-		perMille = min(perMille, 500)
+// sampling leaves the runs to pointOutRuns. A single confirmation shows that over half of the data was inside, even if a verifier
+// lied. One liar can make every slot clean, so without a confirmation they earn no bound.
+func (m *measured) sampling(confirmed, guessable bool) *api.Sampling {
+	perMille := 1000
+	if confirmed && !guessable {
+		perMille = min(state.UnnoticedPerMille(m.Slots, m.Clean), 500)
 	}
-	runs := uncleanRuns{Clean: span{lasted.FromMs, lasted.FromMs}}
-	runs.join(m.Runs, slotMs)
-	runs.join(uncleanRuns{Clean: span{lasted.ToMs, lasted.ToMs}}, slotMs)
-	s := &api.Sampling{
+	return &api.Sampling{
 		Slots: m.Slots, Clean: m.Clean, Slow: m.Slow, Missed: max(0, m.Slots-m.Clean-m.Slow),
-		UnnoticedPercent: (perMille + 9) / 10, UnnoticedPerMille: perMille, UncleanRuns: runs.Long,
+		UnnoticedPercent: (perMille + 9) / 10, UnnoticedPerMille: perMille,
 	}
-	if runs.Long > 0 {
-		s.LongestUncleanFrom = instant(runs.Longest.FromMs)
-		s.LongestUncleanMs = runs.Longest.ToMs - runs.Longest.FromMs
+}
+
+// pointOutRuns gives rows that gapsOf has numbered their long runs of slots with none clean. A run goes on through a server's
+// edits and gaps, or a host could cut it into short ones. It is given to the row in which it ends.
+func pointOutRuns(rows []*row) {
+	var open openRun
+	for i, r := range rows {
+		if i > 0 && r.Number != rows[i-1].Number {
+			open.end()
+		}
+		if r.Sampling == nil || !r.parts[0].isMeasured() {
+			continue
+		}
+		fromMs, toMs := r.From.UnixMilli(), r.To.UnixMilli()
+		if r.runs.Clean == (span{}) {
+			open.add(r, span{fromMs, toMs})
+			continue
+		}
+		open.add(r, span{fromMs, r.runs.Clean.FromMs})
+		open.end()
+		noteRuns(r.Sampling, r.runs.Long, r.runs.Longest.FromMs, r.runs.Longest.ToMs-r.runs.Longest.FromMs)
+		open.add(r, span{r.runs.Clean.ToMs, toMs})
 	}
-	return s
+	open.end()
+}
+
+// An openRun is a server's time with data since its last clean slot. It has reached the row last.
+type openRun struct {
+	last             *row
+	fromMs, lastedMs int64
+	slots            float64
+}
+
+func (o *openRun) add(r *row, next span) {
+	ms := next.ToMs - next.FromMs
+	if ms <= 0 {
+		return
+	}
+	if o.last == nil {
+		o.fromMs = next.FromMs
+	}
+	o.last = r
+	o.lastedMs += ms
+	o.slots += float64(ms) / float64(r.slotMs())
+}
+
+func (o *openRun) end() {
+	if o.slots >= api.UncleanRun {
+		noteRuns(o.last.Sampling, 1, o.fromMs, o.lastedMs)
+	}
+	*o = openRun{}
+}
+
+// noteRuns adds some long runs to a row. It is given the longest of them.
+func noteRuns(s *api.Sampling, count int, fromMs, lastedMs int64) {
+	s.UncleanRuns += count
+	if count > 0 && lastedMs > s.LongestUncleanMs {
+		s.LongestUncleanFrom = instant(fromMs)
+		s.LongestUncleanMs = lastedMs
+	}
 }
 
 // uncleanRuns are the times between some clean slots.

@@ -132,9 +132,9 @@ func TestAHostThatMovesDataGetsNoCleanStatementWhateverItWithholds(t *testing.T)
 				unclean += row.Sampling.Slots - row.Sampling.Clean
 			}
 			assert.GreaterOrEqual(t, unclean, 24)
+			assert.Regexp(t, `18 slots in a row that were not clean +1\n`, wording.Text(day))
 			if len(day.Edits) == 0 {
 				assert.Equal(t, time.Hour.Milliseconds(), day.Servers[0].Sampling.LongestUncleanMs)
-				assert.Regexp(t, `18 slots in a row that were not clean +1\n`, wording.Text(day))
 			}
 		})
 	}
@@ -214,6 +214,7 @@ func TestNothingNewIsStoredUntilTheUpgradeIsFinished(t *testing.T) {
 	assert.Equal(t, &api.Sampling{UnnoticedPercent: 50}, before.Servers[0].Sampling, "release 0.7.0 would take slots for unexcused ones")
 	assert.Equal(t, (3 * interval).Milliseconds(), before.StateMs[api.StateConfirmed])
 	assert.Len(t, before.CountedEarlier, 1)
+	assert.Contains(t, wording.Text(before), "all that came after it was replaced, even slow ones")
 	assert.True(t, before.CitesOnlyPeriod)
 	assert.Nil(t, r.storedMemories()[before.Servers[0].Enrolment].LastClean)
 	today, err := r.storedToday(t.Context(), cobalt, r.kept(), "")
@@ -286,4 +287,97 @@ func TestAFirstJoinIsNoChangeOfKey(t *testing.T) {
 	edits := r.stated("", fromMs).Edits
 	require.Len(t, edits, 2)
 	assert.Equal(t, "[join] [key]", fmt.Sprint(edits[0].Changed, edits[1].Changed))
+}
+
+func TestNoEditHidesARunOfSlotsThatWereNotClean(t *testing.T) {
+	for name, edit := range map[string]func(*rig){
+		"site":     func(r *rig) { r.change("db", api.ServerChange{Site: "Denver 2"}) },
+		"interval": func(r *rig) { r.change("db", api.ServerChange{IntervalSeconds: 62}) },
+		"position": func(r *rig) {
+			r.change("db", api.ServerChange{Position: &api.Point{Lat: denver.Position.Lat + 0.001, Lon: denver.Position.Lon}})
+		},
+		"label": func(r *rig) {
+			r.change("db", api.ServerChange{Labels: []string{}})
+			r.fail(time.Millisecond)
+			r.change("db", api.ServerChange{Labels: []string{"acme"}})
+		},
+	} {
+		for unclean, runs := range map[int]int{14: 0, 24: 1} {
+			r := newRig(t)
+			fromMs := r.NowMs()
+			r.enrol("db")
+			r.change("db", api.ServerChange{Data: commitment(1).String(), Labels: []string{"acme"}})
+			r.answerSlot(r.slot(0))
+			r.skip(time.Duration(unclean/2) * interval / 2)
+			edit(r)
+			r.skip(time.Duration(unclean/2) * interval / 2)
+			r.answerSlot(r.slot(0))
+			r.skip(time.Second)
+			statement := r.stated("acme", fromMs)
+			require.Len(t, statement.Servers, 2, name)
+			assert.Regexp(t, fmt.Sprintf(`18 slots in a row that were not clean +%d\n`, runs), wording.Text(statement), name)
+			assert.Zero(t, statement.Servers[0].Sampling.UncleanRuns, name)
+			assert.Equal(t, runs, statement.Servers[1].Sampling.UncleanRuns, name)
+		}
+	}
+}
+
+func TestAProofThatAnEditHasEndedIsNotSignedAsACheckThatProvedNothing(t *testing.T) {
+	lengthen := func(r *rig) { r.change("a", api.ServerChange{IntervalSeconds: 3600}) }
+	for name, c := range map[string]struct {
+		check  attempt
+		edit   func(*rig)
+		state  api.ServerState
+		lasted time.Duration
+	}{
+		"rejected, and a new border":       {casper, func(r *rig) { r.draw(1) }, api.StateOutside, interval},
+		"rejected, and a longer interval":  {casper, lengthen, api.StateOutside, 2 * interval},
+		"confirmed, and a longer interval": {honest, lengthen, api.StateConfirmed, 2 * interval},
+	} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("a")
+		r.check("a", c.check)
+		r.serve(interval)
+		c.edit(r)
+		r.serve(9 * interval)
+		want := map[api.ServerState]int64{c.state: c.lasted.Milliseconds(), api.StateSilent: (10*interval - c.lasted).Milliseconds()}
+		assert.Equal(t, want, r.stated("", fromMs).StateMs, name)
+	}
+}
+
+func TestWithdrawingABorderLeavesWhatAStatementSaysOfIt(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.delayUnder(44)
+	before := r.stated("", fromMs).Borders
+	require.NotNil(t, before[0].Within)
+	r.draw(0)
+	assert.Equal(t, before, r.stated("", fromMs).Borders)
+}
+
+func TestOneLyingWitnessGivesNoBoundToAServerThatIsNeverConfirmed(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	away := func(liar int) attempt {
+		a := r.slot(uint8(dataproof.Near.Probes))
+		a.access = 20 * time.Millisecond
+		slow := a.lie
+		a.lie = func(i int, report *wire.Report) {
+			if slow(i, report); i == liar {
+				report.Slow = 0
+			}
+		}
+		return a
+	}
+	for slot := range 60 {
+		r.enterSlot()
+		require.Equal(t, api.Inconclusive, r.check("db", away(slot%len(r.colorado.Verifiers))))
+	}
+	sampling := r.stated("", fromMs).Servers[0].Sampling
+	require.Positive(t, sampling.Clean)
+	assert.Equal(t, 100, sampling.UnnoticedPercent)
 }

@@ -121,6 +121,12 @@ type row struct {
 	// owner is the same for all the rows of one name, even after its erasure.
 	owner string
 	parts []*part
+	// runs are those between its own clean slots.
+	runs uncleanRuns
+}
+
+func (r *row) slotMs() int64 {
+	return api.SlotLength(time.Duration(r.IntervalSeconds) * time.Second).Milliseconds()
 }
 
 func (h *history) rows() (rows []*row) {
@@ -155,17 +161,17 @@ func (h *history) rows() (rows []*row) {
 // sumUp gives a whole row its distance and its slots. Data that 0.2.0 committed gets no credit, as a host may be able to guess all of it.
 func (r *row) sumUp() {
 	var sum measured
-	slotMs := api.SlotLength(time.Duration(r.IntervalSeconds) * time.Second).Milliseconds()
 	for _, p := range r.parts {
 		for _, each := range p.days {
-			sum.join(each, slotMs)
+			sum.join(each, r.slotMs())
 		}
 	}
+	r.runs = sum.Runs
 	r.MaxKmOutside = sum.maxKmOutside()
 	switch guessable := r.dataSinceMs == 0; {
 	case r.Proof != api.ProofData:
 	case r.parts[0].isMeasured():
-		r.Sampling = sum.sampling(span{r.From.UnixMilli(), r.To.UnixMilli()}, slotMs, r.Confirmed > 0, guessable)
+		r.Sampling = sum.sampling(r.Confirmed > 0, guessable)
 	default:
 		r.Sampling = r.counts.slots.sampling(r.Confirmed > 0 && !guessable, r.FlaggedMs > 0)
 	}

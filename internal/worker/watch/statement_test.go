@@ -253,7 +253,7 @@ func TestTheProgressOfTheFirstReleaseIsCarriedOn(t *testing.T) {
 	r.serve(interval / 2)
 	assert.Equal(t, "outside", r.state("a"))
 	statement := r.stated("", fromMs)
-	assert.Equal(t, map[api.ServerState]int64{api.StateUnprovable: 30_000}, statement.StateMs, "that release kept no border with a REJECTED")
+	assert.Equal(t, map[api.ServerState]int64{api.StateSilent: 30_000}, statement.StateMs, "that release kept no border with a REJECTED")
 	assert.Equal(t, []api.Outage{{From: instant(fromMs), To: instant(fromMs + 60_000)}}, statement.Unrecorded)
 }
 

@@ -171,6 +171,7 @@ func (t *total) statement(gone func(name string) uint64) (*api.Statement, []*row
 	for _, gap := range s.Gaps {
 		s.GapMs += gap.LastedMs
 	}
+	pointOutRuns(rows)
 	slices.SortStableFunc(incidents, func(a, b incident) int {
 		return cmp.Or(gravity(a.spell)-gravity(b.spell), cmp.Compare(a.FromMs, b.FromMs), a.of.Number-b.of.Number)
 	})

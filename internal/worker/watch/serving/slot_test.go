@@ -1,8 +1,10 @@
 package serving
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -10,6 +12,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/steady"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/worker/watch/state"
@@ -180,4 +184,58 @@ func TestOnlyTheFirstChallengeOfASlotDrawsOnItsShare(t *testing.T) {
 	r.pass(30 * time.Second)
 	ask(nil)
 	assert.Equal(t, []bool{true, true, false, true}, owed)
+}
+
+func TestAnAskThatWasHeldUpElsewhereGetsTheChallengeOfItsSlot(t *testing.T) {
+	r := newRig(t, 5)
+	r.untilMoment()
+	askedMs := r.dateMs
+	want, err := r.one.ask(r.db)
+	require.NoError(t, err)
+	r.endSlot()
+	got, left, err := r.two.Issue(t.Context(), r.db, askedMs)
+	require.NoError(t, err)
+	assert.Equal(t, want, got.ID)
+	assert.Equal(t, time.Millisecond, left, "the next slot has begun")
+
+	r.pass(openMs * time.Millisecond)
+	_, _, err = r.two.Issue(t.Context(), r.db, askedMs)
+	assert.Error(t, err)
+}
+
+func TestNoSubjectLimitKeepsAnAgentFromItsNextSlot(t *testing.T) {
+	r := newRig(t, 10)
+	r.one.refusal = api.RetryLater(api.CodeSubjectLimit, time.Hour, "slow down")
+	_, err := r.one.ask(r.web)
+	var problem *api.Problem
+	require.ErrorAs(t, err, &problem)
+	assert.Equal(t, r.web.slotAt(r.nowMs()).endMs-r.nowMs(), problem.RetryAfterMs)
+}
+
+type cuttable struct {
+	*catalogtest.Store
+	cut bool
+}
+
+func (c *cuttable) Changes(ctx context.Context, after uint64, wait time.Duration, skip ...string) (ledger.Changes, error) {
+	if c.cut {
+		<-ctx.Done()
+		return ledger.Changes{}, ctx.Err()
+	}
+	return c.Store.Changes(ctx, after, wait, skip...)
+}
+
+func TestACoordinatorThatCannotReadTheLedgerLeavesTimeForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 5)
+		store := &cuttable{Store: r.store}
+		r.one.Catalog = catalog.New(store)
+		r.pass(TickEvery)
+		r.untilMoment()
+		store.cut = true
+		began := time.Now()
+		_, err := r.one.ask(r.db)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		assert.Equal(t, time.Second, time.Since(began))
+	})
 }

@@ -79,7 +79,10 @@ func cleanChance(moved float64) float64 {
 }
 
 // UnnoticedPerMille returns the least share of its data with which, kept far outside throughout, a host would get so many
-// clean slots less than once in 100 tries. It is 1000 if there is none. The tail of the binomial is bounded by Chernoff's rule.
+// clean slots less than once in 100 tries. It is 1000 if there is none.
+//
+// A host can end a row after any slot, so the bound must hold after all of them at once. That costs the factor 2√n over Chernoff's
+// bound: the Krichevsky-Trofimov mixture is within it of the best likelihood ratio, and Ville's inequality bounds the mixture.
 func UnnoticedPerMille(slots, clean int) int {
 	if clean == 0 {
 		return 1000
@@ -95,6 +98,6 @@ func UnnoticedPerMille(slots, clean int) int {
 		if misses > 0 {
 			surprise += misses * math.Log((1-share)/(1-chance))
 		}
-		return surprise >= math.Log(100)
+		return surprise >= math.Log(100*2*math.Sqrt(hits+misses))
 	})
 }

@@ -37,5 +37,26 @@ func TestTheBoundOnMovedDataHoldsAndOnlyCleanSlotsLowerIt(t *testing.T) {
 	for _, clean := range []int{576, 559, 467, 403, 12, 0} {
 		inADay = append(inADay, UnnoticedPerMille(576, clean))
 	}
-	assert.Equal(t, []int{2, 4, 8, 11, 62, 1000}, inADay, "docs/data.md gives these")
+	assert.Equal(t, []int{2, 4, 9, 11, 67, 1000}, inADay, "docs/data.md gives these")
+}
+
+// A host can end a row after any slot, with an edit or by asking for a statement then.
+func TestTheBoundOnMovedDataHoldsForAHostThatStopsWhenItHasBeenLucky(t *testing.T) {
+	for _, perMille := range []int{10, 50} {
+		cleanSlot := moving(float64(perMille)/1000, 2).points[0][-1]
+		stopped, going := 0.0, []float64{1} // by the number of clean slots
+		for slots := 1; slots <= 576; slots++ {
+			next := make([]float64, slots+1)
+			for clean, chance := range going {
+				next[clean] += chance * (1 - cleanSlot)
+				next[clean+1] += chance * cleanSlot
+			}
+			for clean := slots; UnnoticedPerMille(slots, clean) <= perMille; clean-- {
+				stopped += next[clean]
+				next[clean] = 0
+			}
+			going = next
+		}
+		assert.LessOrEqual(t, stopped, 0.01, "with %d thousandths abroad", perMille)
+	}
 }

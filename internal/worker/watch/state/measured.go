@@ -5,6 +5,7 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"regioncheck/api"
 )
@@ -49,10 +50,19 @@ func (s *Server) measuredAt(ms int64) (_ Standing, untilMs int64) {
 	if proof := s.cleanConfirmation(); proof.holds(ms - proof.AtMs) {
 		return Confirmed, proof.AtMs + proof.ForMs
 	}
-	if checkedUntilMs := s.Pace.CheckedMs + Patience*s.Terms.IntervalMs; s.Pace.CheckedMs != 0 && !s.Pace.Fresh && ms <= checkedUntilMs {
+	if checkedUntilMs := s.Pace.CheckedMs + Patience*s.Terms.IntervalMs; ms <= checkedUntilMs && s.lastCheckProvedNothing() {
 		return Unproven, checkedUntilMs
 	}
 	return NoVerdict, math.MaxInt64
+}
+
+// lastCheckProvedNothing is false for a proof that a new border has ended, or that a longer interval has outlasted.
+func (s *Server) lastCheckProvedNothing() bool {
+	checkedMs := s.Pace.CheckedMs
+	if checkedMs == 0 || s.Pace.Fresh || s.cleanConfirmation().AtMs == checkedMs {
+		return false
+	}
+	return !slices.ContainsFunc(s.Proofs, func(p Proof) bool { return p.IsRejection() && p.AtMs == checkedMs })
 }
 
 // provesUntilMs is two intervals after a rejection, as the interval then was.

@@ -19,7 +19,7 @@ var meanings = map[api.ServerState]string{
 	api.StateConfirmed:   "Proven inside the promised region by a check at most two intervals earlier. With data, by a clean slot.",
 	api.StateOutside:     "Proven outside it by a check at most two intervals earlier.",
 	api.StateUnconfirmed: "Flagged, under earlier rules, for a sign that it or some of its data was not at the stated site.",
-	api.StateUnprovable:  "Measured without proof: a check at most two intervals earlier proved neither.",
+	api.StateUnprovable:  "Measured without proof: a check at most two intervals earlier proved neither, or its slot was not clean.",
 	api.StateSilent:      "No verdict under its terms in two intervals. The server, the network or the service may be the cause.",
 }
 
@@ -253,10 +253,15 @@ func listSampling(w io.Writer, s *api.Statement) {
 	if len(rows) > 0 {
 		fmt.Fprintln(w, "\nA slot is clean if a verifier that was fixed beforehand signed that it got no slow answer. A missed one had no verdict,")
 		fmt.Fprintf(w, "or was cut short by an edit or the period's end. A long run has %d slots or more. A bad route or an outage makes one too.\n", api.UncleanRun)
+		fmt.Fprintln(w, "A run that spans several of a server's rows is shown in the last.")
 		fmt.Fprintf(w, "A host that kept more than that share over %d km outside the region, for all of that time, would have had a worse row,\n", dataproof.MarginKm)
 		fmt.Fprintln(w, "99 times in 100. Nearer to the border, or for a part of the time, more could go unnoticed.")
 		fmt.Fprintf(w, "So could data that it can guess, or bring back within the %.0f s that it has to answer a challenge.\n", api.ChallengeLife.Seconds())
 		fmt.Fprintln(w, "If one of the two verifiers that count its slow answers lied for it, up to 50% could.")
+	}
+	if slices.ContainsFunc(rows, func(r api.ServerStatement) bool { return r.Sampling.UnnoticedPerMille == 0 }) {
+		fmt.Fprintln(w, "\nWhere CLEAN is not recorded, the slots are only those that an earlier release counted. Those that it excused are left out,")
+		fmt.Fprintln(w, "and so are all that came after it was replaced, even slow ones. No run is pointed out there: read the confirmed time.")
 	}
 }
 
