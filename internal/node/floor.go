@@ -27,19 +27,12 @@ func (n *node) reachFloor(ctx context.Context) error {
 	if n.id.Version.Active() >= version.Floor {
 		return nil
 	}
-	ask := n.askReplicas
 	if n.id.Role == identity.Verifier {
-		caller := enrol.NewCaller(n.id)
-		defer caller.Reset()
-		coordinators := n.keeper.remote(caller)
-		ask = func(ctx context.Context) (version.Cluster, error) {
-			news, err := n.keeper.ask(ctx, coordinators, nil)
-			return max(news.Cluster.Version, version.V1), err
-		}
+		return n.askCoordinator(ctx)
 	}
 	complain := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
-		active, err := ask(ctx)
+		active, err := n.askReplicas(ctx)
 		if err == nil {
 			n.id.Version.Hear(active)
 			return active.CheckFloor()
@@ -50,6 +43,19 @@ func (n *node) reachFloor(ctx context.Context) error {
 		_ = sleep.For(ctx, floorPause) // The loop ends with ctx.
 	}
 	return nil
+}
+
+// askCoordinator is for a verifier, which may not wait for an answer: coordinators that start give none until they hear its
+// heartbeats. Those carry no version, so it runs meanwhile, and its keeper stops it if a check-in shows a version below the floor.
+func (n *node) askCoordinator(ctx context.Context) error {
+	caller := enrol.NewCaller(n.id)
+	defer caller.Reset()
+	news, err := n.keeper.ask(ctx, n.keeper.remote(caller), nil)
+	if err != nil {
+		return nil //nolint:nilerr // The keeper asks again.
+	}
+	n.id.Version.Hear(news.Cluster.Version)
+	return n.id.Version.Active().CheckFloor()
 }
 
 // askReplicas returns the version of the first other replica that answers. If this is a replica, and nothing listens at the

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/credentials"
@@ -44,12 +46,33 @@ func newUnfinished(t *testing.T) unfinished {
 	in, err := install.Init(t.TempDir(), install.Plan{Lab: true, Nodes: nodes})
 	require.NoError(t, err)
 	for _, spec := range nodes {
-		_, state, err := credentials.Load(in.Credentials(spec.Name))
-		require.NoError(t, err)
-		state.Version, state.Cluster.Version = version.V2, version.V2
-		require.NoError(t, state.Save(in.Credentials(spec.Name)))
+		putBelowFloor(t, in.Credentials(spec.Name))
 	}
 	return unfinished{in, t, host}
+}
+
+func putBelowFloor(t *testing.T, folder string) {
+	t.Helper()
+	_, state, err := credentials.Load(folder)
+	require.NoError(t, err)
+	state.Version, state.Cluster.Version = version.V2, version.V2
+	require.NoError(t, state.Save(folder))
+}
+
+// playCoordinator answers check-ins at cluster version 2, once it has failed so many.
+func (u unfinished) playCoordinator(failures int32) {
+	listener, err := u.identity("c1").Listen(u.host+":17443", identity.Verifier)
+	require.NoError(u.t, err)
+	var calls atomic.Int32
+	coordinator := &http.Server{ReadHeaderTimeout: patience, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if calls.Add(1) <= failures {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		assert.NoError(u.t, json.NewEncoder(w).Encode(enrol.News{Cluster: enrol.Cluster{Version: version.V2}}))
+	})}
+	go func() { _ = coordinator.Serve(listener) }()
+	u.t.Cleanup(func() { _ = coordinator.Close() })
 }
 
 func (u unfinished) identity(name string) *identity.Identity {
@@ -92,13 +115,7 @@ func TestNoNodeJoinsAClusterWhoseUpgradeIsUnfinished(t *testing.T) {
 	t.Parallel()
 	u := newUnfinished(t)
 	u.playReplica("l1", ":17400", append([]byte{byte(version.V2 + 5)}, make([]byte, 15)...))
-	listener, err := u.identity("c1").Listen(u.host+":17443", identity.Verifier)
-	require.NoError(t, err)
-	coordinator := &http.Server{ReadHeaderTimeout: patience, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		assert.NoError(t, json.NewEncoder(w).Encode(enrol.News{Cluster: enrol.Cluster{Version: version.V2}}))
-	})}
-	go func() { _ = coordinator.Serve(listener) }()
-	defer func() { _ = coordinator.Close() }()
+	u.playCoordinator(0)
 
 	const step = "first install release 0.7.0 on every node, and run `regioncheck upgrade finish`"
 	for _, name := range []string{"l2", "c1", "v1"} {
@@ -107,6 +124,34 @@ func TestNoNodeJoinsAClusterWhoseUpgradeIsUnfinished(t *testing.T) {
 		require.False(t, wrote, name)
 		require.Equal(t, version.V2, u.identity(name).Version.Active(), name)
 	}
+}
+
+func TestAVerifierThatGotNoAnswerAtItsStartLeavesAnUnfinishedCluster(t *testing.T) {
+	t.Parallel()
+	u := newUnfinished(t)
+	u.playCoordinator(1)
+	_, err := u.run(t.Context(), "v1", patience)
+	require.ErrorContains(t, err, "upgrade finish")
+	require.Equal(t, version.V2, u.identity("v1").Version.Active())
+}
+
+// Its coordinator answers no check-in until it has heard the verifiers.
+func TestAStoppedClusterFromBelowTheFloorStartsWithItsVerifiers(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		t.Helper()
+		c := start(t, 1, 1, 4)
+		c.confirm()
+		names := []string{"v1", "v2", "v3", "v4", "c1", "l1"}
+		for _, name := range names {
+			c.stop(name)
+			putBelowFloor(t, c.Credentials(name))
+		}
+		for _, name := range names {
+			c.run(name)
+		}
+		c.awaitHealth()
+		c.confirm()
+	})
 }
 
 func TestACommandSendsNothingToAClusterWhoseUpgradeIsUnfinished(t *testing.T) {

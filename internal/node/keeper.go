@@ -65,6 +65,8 @@ type keeper struct {
 
 	// unsaved is called once for each check-in, and says why a verifier's marks or a replica's list are not being saved.
 	unsaved func() error
+	// unfinished, if set, is told when a check-in shows that the cluster runs below version.Floor.
+	unfinished func(error)
 	// reconnect, if set, replaces the node's long-lived connections without a gap. It is called
 	// before the ones that are open can be cut.
 	reconnect func(context.Context)
@@ -172,6 +174,10 @@ func (k *keeper) act(ctx context.Context, at registrar, news enrol.News) (err er
 	k.id.HearDate(news.Date)
 	k.id.Version.Hear(news.Cluster.Version)
 	news.Cluster.Version = k.id.Version.Active()
+	if err := news.Cluster.Version.CheckFloor(); err != nil && k.unfinished != nil {
+		k.unfinished(err)
+		return err
+	}
 	if err := k.learn(ctx, news.Cluster); err != nil {
 		return err
 	}

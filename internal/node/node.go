@@ -141,7 +141,7 @@ func run(ctx context.Context, config Config) error {
 	}[n.id.Role])
 }
 
-// play runs a role until ctx ends, or the cluster moves to a version that this release does not support.
+// play runs a role until ctx ends, or the cluster is found at a version that this release does not support.
 func (n *node) play(ctx context.Context, role func(context.Context) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -149,6 +149,7 @@ func (n *node) play(ctx context.Context, role func(context.Context) error) error
 		n.outdated.Store(true)
 		stop(cause)
 	}
+	n.keeper.unfinished = stop
 	n.Log.Info("starting", "role", n.id.Role, "version", version.String(), "listen", n.Listen)
 	err := n.reachFloor(ctx)
 	if err == nil && ctx.Err() == nil {
@@ -159,6 +160,9 @@ func (n *node) play(ctx context.Context, role func(context.Context) error) error
 	}
 	if tooOld, is := errors.AsType[version.TooOldError](context.Cause(ctx)); is {
 		return tooOld
+	}
+	if unfinished, is := errors.AsType[version.UnfinishedError](context.Cause(ctx)); is {
+		return unfinished
 	}
 	n.Log.Info("stopped")
 	return nil
