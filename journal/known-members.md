@@ -21,9 +21,15 @@ The flag also overrides the search for rings among properties, which takes a lis
 - A known name can hold anything, as in `"name": {"partial": true}`. On a collection a label must be text or numbers.
 - A count below the number of features is not understood, and so is unknown.
 
+**What a tester (a model) then found,** with GDAL 3.13, pygeoapi 0.23 and files made by hand. Every partial page of pygeoapi was refused, and its whole answers in GeoJSON loaded as borders.
+
+- The list ignores underscores and looks into groups, and the test of coordinate systems did neither. So `spatial_reference`, `srs_name`, `metadata.crs` or `proj4` could name the Tokyo datum, and the border was read some 450 m off. 0.7.0 had refused two of those. The list now tests their values.
+- `"status": 206`, a relation whose URI ends in `next`, and an offset in `links.self` passed. 0.7.0 had refused the first two.
+- GDAL's JSON-FG with `-xyRes` was refused, and so was a `crs` that is a plain URI. JSON-FG's `place` still is, since it is a second border.
+
 **Cost.** A file with its author's own member, such as `"surveyor": "Ann"`, used to load and now needs the flag. So does a whole answer with `"has_more": false`.
 
 **Left.** A page with no sign, or one that says so in a `description`, is the same as a whole file of another region. So is a ring in a private notation among a feature's properties. Both show in `internal/geo/region/known_test.go`.
 A user can also ignore a member that did matter.
 
-**Tests.** `TestAnUnknownMemberIsRefusedByItsNameUntilThatIsIgnored`, `TestNoIgnoredMemberLetsAPageThroughThatSaysSo` and `TestWhatServersSayOfAWholeAnswerIsUnderstood`.
+**Tests.** `TestAnUnknownMemberIsRefusedByItsNameUntilThatIsIgnored`, `TestNoIgnoredMemberLetsAPageThroughThatSaysSo`, `TestAnotherCoordinateSystemIsRefusedUnderAnyKnownName` and `TestWhatServersSayOfAWholeAnswerIsUnderstood`.

@@ -20,6 +20,15 @@ type crs struct {
 	} `json:"properties"`
 }
 
+// UnmarshalJSONFrom also takes the name alone, as some OGC APIs write it.
+func (c *crs) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	if in.PeekKind() == '"' {
+		return json.UnmarshalDecode(in, &c.Properties.Name)
+	}
+	type plain crs
+	return json.UnmarshalDecode(in, (*plain)(c))
+}
+
 // likeWGS84 matches WGS 84, and the datums of North America, Europe, Australia, Brazil,
 // New Zealand and Japan that are within a few metres of it.
 var likeWGS84 = regexp.MustCompile(`(?i)(^|[:/#])(CRS:?8[34]h?|WGS ?84|4326|4979|4269|4617|6318|4258|4283|7844|4674|4167|4612|6668)$`)
@@ -31,29 +40,21 @@ var proj4LikeWGS84 = regexp.MustCompile(`^\s*(\+title=[^+]*)?\+proj=(longlat|lat
 // otherCRSMembers are where other dialects of GeoJSON name it, in lower case.
 var otherCRSMembers = []string{"crs", "srid", "srs", "srsname", "spatialreference", "coordrefsys"}
 
+func refuseCRS(member, name string) error {
+	return fmt.Errorf("the %.80s member names %.80q, but longitude and latitude on WGS 84 are needed: convert the file with %s", member, name, convert)
+}
+
 func (o *object) checkCRS() error {
-	refusal := func(member, name string) error {
-		return fmt.Errorf("the %s member names %.80q, but longitude and latitude on WGS 84 are needed: convert the file with %s", member, name, convert)
-	}
 	if o.CRS != nil {
 		if name := cmp.Or(o.CRS.Properties.Name, strings.Trim(string(o.CRS.Properties.Code), `"`)); !likeWGS84.MatchString(name) {
-			return refusal("crs", name)
+			return refuseCRS("crs", name)
 		}
 	}
 	others := o.otherMembers()
 	for _, member := range slices.Sorted(maps.Keys(others)) {
 		if value := others[member]; slices.Contains(otherCRSMembers, strings.ToLower(member)) && value.Kind() != 'n' && !namesWGS84(value) {
-			return refusal(member, string(value))
+			return refuseCRS(member, string(value))
 		}
-	}
-	var metadata struct {
-		Proj4 string `json:"proj4"`
-	}
-	if text := others["metadata"]; text.Kind() == '{' {
-		_ = json.Unmarshal(text, &metadata, lenient) // One of another shape names no system.
-	}
-	if metadata.Proj4 != "" && !proj4LikeWGS84.MatchString(metadata.Proj4) && !likeWGS84.MatchString(metadata.Proj4) {
-		return refusal("metadata.proj4", metadata.Proj4)
 	}
 	return nil
 }
@@ -61,5 +62,6 @@ func (o *object) checkCRS() error {
 // namesWGS84 looks at each word of a value, since the dialects differ in its shape.
 func namesWGS84(value jsontext.Value) bool {
 	words := strings.FieldsFunc(string(value), func(r rune) bool { return strings.ContainsRune(`"{}[],:`, r) })
-	return slices.ContainsFunc(words, func(word string) bool { return likeWGS84.MatchString(strings.TrimSpace(word)) })
+	return proj4LikeWGS84.MatchString(typed(value)) ||
+		slices.ContainsFunc(words, func(word string) bool { return likeWGS84.MatchString(strings.TrimSpace(word)) })
 }

@@ -28,8 +28,12 @@ const (
 	group
 	// A featureLabel is harmless only on a feature or a geometry. On a collection it may be about pages.
 	featureLabel
+	// A coordinateSystem must be WGS 84 or like it.
+	coordinateSystem
 	// These say whether a collection is whole: see paging.go.
 	itemCount
+	answerStatus
+	ownLink
 	cutShortFlag
 	linkList
 )
@@ -37,18 +41,22 @@ const (
 // knownMembers has the members that the standards, map servers, editors and geocoders write, as keyOf spells them.
 var knownMembers = listMembers(map[memberKind]string{
 	label: `name title description source sourceurl generator attribution author owner publisher creator provider contact credits keywords
-		copyright copyrighturl licence license licenceurl licenseurl url href self language
-		id fid objectid uuid @id @type fips geoid $schema version api query status proj4
+		copyright copyrighturl licence license licenceurl licenseurl url href language
+		id fid objectid uuid @id @type fips geoid $schema version api query
 		generated timestamp time date year vintage created updated modified
-		xycoordinateresolution zcoordinateresolution geometryname conformsto featuretype geometrydimension stacversion stacextensions collection`,
-	setting: strings.Join(otherCRSMembers, " ") + ` bbox bounds boundingbox center centre centroid
+		xycoordinateresolution zcoordinateresolution xycoordinateresolutionplace zcoordinateresolutionplace
+		geometryname conformsto featuretype geometrydimension stacversion stacextensions collection`,
+	setting: `bbox bounds boundingbox center centre centroid
 		@context featureschema hasz hasm assets columns system:assetsize system:index system:timestart system:timeend
 		style tippecanoe umapoptions storage zoom rank displayonload browsable incaption`,
-	group:        `metadata properties geocoding context`,
-	featureLabel: `label tags layer when next prev placetype placename text relevance`,
-	itemCount:    `numbermatched numberreturned totalfeatures matched returned count`,
-	cutShortFlag: `exceededtransferlimit`,
-	linkList:     `links`,
+	group:            `metadata properties geocoding context`,
+	featureLabel:     `label tags layer when next prev placetype placename text relevance`,
+	coordinateSystem: strings.Join(otherCRSMembers, " ") + ` proj4 datum`,
+	answerStatus:     `status`,
+	ownLink:          `self`,
+	itemCount:        `numbermatched numberreturned totalfeatures matched returned count`,
+	cutShortFlag:     `exceededtransferlimit`,
+	linkList:         `links`,
 })
 
 func keyOf(name string) string { return strings.ReplaceAll(strings.ToLower(name), "_", "") }
@@ -149,6 +157,8 @@ type memberSurvey struct {
 	page *page
 	// doubtful has the first few members that are neither harmless nor ignored.
 	doubtful []string
+	// otherSystem is the refusal for a member that names another coordinate system.
+	otherSystem error
 }
 
 // addAll takes an object, and its name with a dot if it is a group.
@@ -164,6 +174,8 @@ func (s *memberSurvey) add(prefix, name string, value jsontext.Value) {
 	case isEmpty(value):
 	case (kind == group || kind == linkList) && prefix == "" && value.Kind() == '{':
 		s.addAll(path+".", value)
+	case kind == coordinateSystem && !namesWGS84(value) && !s.rules.ignores(path):
+		s.otherSystem = fmt.Errorf("%w. If that member is not about these coordinates, name it with --ignore-member", refuseCRS(path, typed(value)))
 	case !s.understands(kind, path, value), showsRing(value), showsClosedRun(value):
 		s.doubt(path)
 	}
@@ -174,12 +186,17 @@ func (s *memberSurvey) understands(kind memberKind, path string, value jsontext.
 		return kind != unknownMember
 	}
 	switch kind {
-	case setting:
+	case setting, coordinateSystem:
 		return true
 	case label:
 		return isLabel(value)
 	case itemCount:
 		return s.page.addCount(path, value)
+	case answerStatus:
+		return slices.Contains(successes, strings.ToLower(typed(value)))
+	case ownLink:
+		s.page.addOwnLink(path, typed(value))
+		return isLabel(value)
 	case cutShortFlag:
 		return s.page.addFlag(path, value)
 	case linkList:
@@ -209,8 +226,8 @@ func (s *memberSurvey) doubt(path string) {
 }
 
 func (s *memberSurvey) refusal(owner, danger string) error {
-	if len(s.doubtful) == 0 {
-		return nil
+	if s.otherSystem != nil || len(s.doubtful) == 0 {
+		return s.otherSystem
 	}
 	names := make([]string, len(s.doubtful))
 	for i, path := range s.doubtful {

@@ -59,8 +59,11 @@ func (p *page) addFlag(path string, value jsontext.Value) bool {
 	return typed(value) == "false"
 }
 
+// successes are the values of a status that say that an answer is whole.
+var successes = []string{"200", "ok", "success"}
+
 // harmlessRelations are those of links that lead to no other page. So are all that begin with ogcRelations.
-var harmlessRelations = strings.Fields(`self alternate canonical collection root parent up item describedby license enclosure profile
+var harmlessRelations = strings.Fields(`alternate canonical collection root parent up item describedby license enclosure profile
 	type about via service-desc service-doc conformance data items queryables`)
 
 const ogcRelations = "http://www.opengis.net/def/rel/"
@@ -74,13 +77,14 @@ func (p *page) addLinks(path string, value jsontext.Value) bool {
 		return false
 	}
 	for _, link := range links {
-		switch rel := strings.ToLower(link.Rel); {
-		case rel == "next", rel == "prev", rel == "previous":
+		rel := strings.ToLower(link.Rel)
+		switch name := rel[strings.LastIndex(rel, "/")+1:]; {
+		case name == "next", name == "prev", name == "previous":
 			p.toOtherPage = cmp.Or(p.toOtherPage, path)
-		case rel == "first", rel == "last":
+		case name == "first", name == "last":
 			p.toEnd = cmp.Or(p.toEnd, path)
-		case rel == "self" && skipsFeatures(link.Href):
-			p.cutShort = cmp.Or(p.cutShort, fmt.Sprintf("own link in %q, which has an offset,", path))
+		case rel == "self":
+			p.addOwnLink(path, link.Href)
 		case !slices.Contains(harmlessRelations, rel) && !strings.HasPrefix(rel, ogcRelations):
 			p.toUnknown = cmp.Or(p.toUnknown, path)
 		}
@@ -88,11 +92,13 @@ func (p *page) addLinks(path string, value jsontext.Value) bool {
 	return true
 }
 
-func skipsFeatures(href string) bool {
+func (p *page) addOwnLink(path, href string) {
 	_, text, _ := strings.Cut(href, "?")
 	query, _ := url.ParseQuery(strings.ToLower(text)) // It keeps the pairs that are well formed.
 	skipped, _ := strconv.Atoi(cmp.Or(query.Get("offset"), query.Get("startindex")))
-	return skipped > 0
+	if skipped > 0 {
+		p.cutShort = cmp.Or(p.cutShort, fmt.Sprintf("own link in %q, which has an offset,", path))
+	}
 }
 
 // check refuses a collection that says that it is not whole, whatever its uploader ignores. Otherwise it returns the name of

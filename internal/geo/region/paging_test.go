@@ -47,6 +47,8 @@ func TestAnUnknownMemberIsRefusedByItsNameUntilThatIsIgnored(t *testing.T) {
 		`"numberMatched":0`:                              {"numberMatched"},
 		`"exceededTransferLimit":1`:                      {"exceededTransferLimit"},
 		`"links":[{"rel":"siguiente"}]`:                  {"links"},
+		`"status":206`:                                   {"status"},
+		`"metadata":{"status":"truncated"}`:              {"metadata.status"},
 		`"links":["https://example.org/2"]`:              {"links"},
 	} {
 		border, zones := readAsBoth(members, append([]string{"other", names[0][:3]}, names[1:]...)...)
@@ -66,11 +68,28 @@ func TestNoIgnoredMemberLetsAPageThroughThatSaysSo(t *testing.T) {
 		`"numberMatched":2`, `"totalFeatures":2`, `"exceededTransferLimit":true`, `"properties":{"exceededTransferLimit":true}`,
 		`"links":[{"rel":"next"}]`, `"links":[{"rel":"prev"}]`, `"links":[{"rel":"self","href":"https://example.org/items?limit=1&offset=1"}]`,
 		`"numberMatched":1,"links":[{"rel":"self","href":"https://example.org/wfs?STARTINDEX=10"}]`,
+		`"links":{"self":"https://example.org/items?offset=10"}`, `"links":[{"rel":"http://www.opengis.net/def/rel/ogc/1.0/next"}]`,
 	} {
 		border, zones := readAsBoth(members, "numberMatched", "totalFeatures", "exceededTransferLimit", "properties", "links")
 		assert.ErrorContains(t, border, "the file is only part of a download, as", members)
 		assert.ErrorContains(t, zones, "the file is only part of a download, as", members)
 	}
+}
+
+func TestAnotherCoordinateSystemIsRefusedUnderAnyKnownName(t *testing.T) {
+	for name, members := range map[string]string{
+		"srs_name": `"srs_name":"EPSG:4301"`, "spatial_reference": `"spatial_reference":{"wkid":4230}`, "proj4": `"proj4":"+proj=longlat +ellps=bessel"`,
+		"metadata.crs": `"metadata":{"crs":"EPSG:4301"}`, "metadata.datum": `"metadata":{"datum":"NAD27"}`, "properties.srid": `"properties":{"srid":4230}`,
+	} {
+		border, zones := readAsBoth(members)
+		assert.ErrorContains(t, border, "the "+name+" member names", members)
+		assert.ErrorContains(t, zones, "on WGS 84 are needed", members)
+		assert.NoError(t, errors.Join(readAsBoth(members, name)), members)
+	}
+	_, err := Parse([]byte(`{"spatial_reference":{"wkid":4230},`+polygonOf(square)[1:]), Options{})
+	assert.ErrorContains(t, err, "on WGS 84 are needed", "on a geometry")
+	border, _ := readAsBoth(`"crs":"EPSG:4301"`, "crs")
+	assert.ErrorContains(t, border, "on WGS 84 are needed")
 }
 
 func TestATotalOutweighsALinkOnlyInABorder(t *testing.T) {
@@ -96,7 +115,9 @@ func TestWhatServersSayOfAWholeAnswerIsUnderstood(t *testing.T) {
 		"uMap":      `"_umap_options":{"displayOnLoad":true,"browsable":true,"id":7}`,
 		"JSON-LD":   `"@context":["https://example.com/c",{"@version":"1.1","next":"hydra:next"}],"updated":"2020-01-02T03:04:05+00:00"`,
 		"STAC":      `"links":[{"rel":"root","method":"GET"},{"rel":"enclosure","length":472546},{"rel":"item","templated":true,"profile":["https://example.com/7"]}]`,
-		"JSON-FG":   `"geometryDimension":2,"hasZ":false`,
+		"JSON-FG":   `"geometryDimension":2,"hasZ":false,"xy_coordinate_resolution_place":1e-07,"z_coordinate_resolution_place":0.01`,
+		"a CRS URI": `"numberMatched":1,"crs":"http://www.opengis.net/def/crs/OGC/1.3/CRS84"`,
+		"a datum":   `"status":"OK","metadata":{"datum":"WGS84","proj4":"+proj=longlat +datum=WGS84"},"spatial_reference":{"wkid":4326}`,
 		"Google":    `"id":"projects/x/assets/z","properties":{"system:asset_size":18342}`,
 		"uMap 3":    `"rank":0,"properties":{"displayOnLoad":true,"browsable":true,"inCaption":true}`,
 		"a script":  `"metadata":{"source_url":"https://example.com/2020","created":"2020-01-02T03:04:05Z","fips":"08","zoom":8}`,
