@@ -22,6 +22,17 @@ function confirm(subject: string, ...flags: string[]): void {
   assert.ok(Array.from({ length: 10 }).some(isConfirmed));
 }
 
+test("a verdict that gates refuse for a doubt is not shown as plainly confirmed", async (t) => {
+  for (const [subject, flags, badge] of [
+    ["remote", ["--device", "39.74,-104.99", "--accuracy-km", "0.02", "--device-flag", "remote_control"], "confirmed, but doubted"],
+    ["silent", [], "confirmed"],
+  ] as const) {
+    confirm(subject, "--near-km", "2500", ...flags);
+    const page = await openConsole(t, browser, `${origin}/console/#verdicts?subject=${subject}`, key);
+    await page.getByRole("cell", { name: badge, exact: true }).first().waitFor();
+  }
+});
+
 test("a verdict that gates refuse for its zones is not shown as plainly confirmed", async (t) => {
   const ring = [[-105.03, 39.74], [-105.01, 39.74], [-105.01, 39.75], [-105.03, 39.75], [-105.03, 39.74]];
   const stadium = { type: "Feature", properties: { name: "Stadium" }, geometry: { type: "Polygon", coordinates: [ring] } };

@@ -32,10 +32,14 @@ export function zonesOf({ zones }) {
   return texts[zones.status] ?? "not shown clear";
 }
 
+/** The doubts that stop no CONFIRMED. */
+const harmlessDoubts = ["no_device", "device_vague"];
+
 /** @param {Verdict} verdict */
-export function outcomeOf({ outcome, rule, waived, redacted, zones }) {
+export function outcomeOf({ outcome, rule, waived, redacted, zones, doubt }) {
   if (outcome === "CONFIRMED" && zones?.status === "inside") return badge("bad", "confirmed, but in a zone");
   if (outcome === "CONFIRMED" && !isClear(zones)) return badge("unsure", "confirmed, zones unproven");
+  if (outcome === "CONFIRMED" && doubt && !harmlessDoubts.includes(doubt)) return badge("unsure", "confirmed, but doubted");
   // An erasure takes away the list of waivers too.
   if (outcome === "CONFIRMED" && redacted) return badge("unsure", "confirmed, waivers unknown");
   if (outcome === "CONFIRMED" && (waived || !rule)) return badge("unsure", `${words(outcome)}, ${rule ? "with a waiver" : "by rule 1"}`);
