@@ -2436,7 +2436,9 @@ components:
         iat: {type: integer, format: int64}
         within: {$ref: '#/components/schemas/Circle'}
         timed_in:
-          description: 'A still earlier verdict that timing had placed more closely, from rule 4 on. `within` is then that one''s, grown at 1,200 km/h until `iat`.'
+          description: >-
+            A still earlier verdict that timing had placed more closely, from rule 4 on. `within` is then that one's, grown at 1,200 km/h until `iat`.
+            From rule 5 on it may instead be a later CONFIRMED that was refused for its travel. `iat` and `within` are then that one's, and `device` has grown until then.
           $ref: '#/components/schemas/ChallengeID'
         device:
           description: 'Its device''s position and accuracy, unless that was stale or contradicted.'
@@ -2449,7 +2451,7 @@ components:
       properties:
         from:
           description: >-
-            That verdict, if its place is about as narrow as its own from, or is CONFIRMED against only a device's word.
+            That verdict, if its place is about as narrow as its own from, or is CONFIRMED and earlier timing allows it (see timed_in).
             Otherwise this is that verdict's from. In the feed, a key that is held to regions gets no place, and a km of 0.
           $ref: '#/components/schemas/Origin'
         km: {type: number, description: The least distance between the two.}

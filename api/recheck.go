@@ -56,7 +56,8 @@ type Origin struct {
 	IssuedAt int64   `json:"iat"`
 	Within   *Circle `json:"within,omitzero"`
 	// TimedIn, if set, is the challenge of a still earlier verdict that timing had placed more closely. Within is then that
-	// one's, grown at TravelKmh until IssuedAt. It needs DatedRule.
+	// one's, grown at TravelKmh until IssuedAt. It needs DatedRule. Since DiscsRule it may instead be a later CONFIRMED that
+	// was refused for its travel. IssuedAt and Within are then that one's, and Device has grown until then.
 	TimedIn string `json:"timed_in,omitzero"`
 	// Device is its device's position and accuracy, unless that was stale or contradicted.
 	Device *Circle `json:"device,omitzero"`
@@ -66,8 +67,8 @@ type Origin struct {
 
 // Travel compares a verdict with the one that its ask gave as Previous.
 type Travel struct {
-	// From is that verdict if its place says as much as its own From did: it is about as narrow, or is CONFIRMED against a
-	// device's word. Otherwise it is that verdict's From, so that neither trying again nor many small steps clear a doubt.
+	// From is that verdict if its place says as much as its own From did: it is about as narrow, or is CONFIRMED and earlier
+	// timing allows it. Otherwise it is that verdict's From, so that neither trying again nor many small steps clear a doubt.
 	From Origin `json:"from"`
 	// Km is the least distance between the two, and Seconds the most time that can have passed.
 	Km      float64 `json:"km"`

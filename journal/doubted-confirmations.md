@@ -24,6 +24,19 @@ and no phone, so a CONFIRMED with a device that disagrees is more likely a rente
 
 **Cost.** An honest bettor who is CONFIRMED with a wrong or old position is refused, as a home already was. A cheater who fakes a consistent device passes as before.
 
+### A second try
+
+A tester (a model) found that the refusal for `impossible_travel` lasted one check. A CONFIRMED overruled the earlier device, and a session checks again at the next wager. So a phone in Newark and a rack in Denver both passed, 2 s apart.
+
+| Option | Against |
+|---|---|
+| Hand on the old origin, as after any refusal | A faked device could then be back in Newark a second after the proof in Denver. |
+| Add the new timed circle to the old origin | It must grow back to the old date, and then grows again. After an hour and a half it rules nothing out. |
+| Date the origin anew, and add the time to the device's age | That age is stored in one byte. |
+| **Date the origin anew, and grow the device's circle** | Chosen. Both places hold until there has been time to travel, and no format changes. |
+
+It costs an honest bettor whose wrong position was borne out by slow timing, and who is CONFIRMED next. They now wait, as a home always did. The same tester found that the console showed a doubted CONFIRMED in green.
+
 ## The discs
 
 `within` is a circle around the smallest disc and the overlap of the others. With two near verifiers and slow far ones, it is the second disc and more.
@@ -47,4 +60,4 @@ It removes a verdict that contradicted its own evidence, and refuses nobody hone
 So it compares the life with the time of the save. It cannot know a gate's `confirmedDespite`, or how long the tenant's backend took after that.
 
 **Tests.** The cases about CONFIRMED in `api/gate-cases.json`, `TestAPositionThatTwoDiscsExcludeIsNotNearSinceTheFifthRule`, `TestADoubtOutweighsConfirmedSinceTheFifthRule`,
-`TestExclusionsAreTheSameEverywhere` and `TestWhatEveryGateRefusesIsNotCountedAsTaken`. The outside check works each exclusion out again from the signed reports.
+`TestASecondConfirmedClearsNoTravelSinceTheFifthRule`, `TestExclusionsAreTheSameEverywhere` and `TestWhatEveryGateRefusesIsNotCountedAsTaken`. The outside check works each exclusion out again from the signed reports.

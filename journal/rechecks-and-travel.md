@@ -26,7 +26,7 @@ probes does the same. So a verdict that fails hands on its own origin, until eno
 
 - The previous verdict must be of the same subject, and may be of another key. Two phones on one account are what this is for.
 - Either check may be measured at any time in its challenge's 30 s, which gives about 10 km of slack.
-- CONFIRMED stays `confirmed`, with the doubt. Timing has proven the new place.
+- CONFIRMED stays `confirmed`, with the doubt. Timing has proven the new place. [Rule 5 supersedes this](doubted-confirmations.md).
 
 ### Checks that pass
 

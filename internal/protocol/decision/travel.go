@@ -30,6 +30,10 @@ func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 		}
 		switch {
 		case overrules(previous, &earlier.From):
+			// Since DiscsRule it is refused for that travel, and so must a second try be.
+			if earlier.Impossible && previous.Rule >= api.DiscsRule {
+				keepEarlierDevice(&from, withoutFalseDevice(earlier.From))
+			}
 		case narrows(&from, &earlier.From, scale):
 			keepTighterTiming(&from, &earlier.From)
 		default:
@@ -43,18 +47,33 @@ func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 }
 
 // keepTighterTiming gives the later origin the earlier one's timed circle, as it has grown since, if that is the smaller.
-// A CONFIRMED overrules a device, so a device alone must not stand for what timing has ruled out.
+// A device can be faked, so it alone must not stand for what timing has ruled out.
 func keepTighterTiming(later, earlier *api.Origin) {
 	if earlier.Within == nil {
 		return
 	}
-	const metresPerKm = 1000
-	seconds := max(later.IssuedAt-earlier.IssuedAt, earlier.IssuedAt-later.IssuedAt)
-	grown := &api.Circle{Centre: earlier.Within.Centre, RadiusKm: math.Ceil(metresPerKm*(earlier.Within.RadiusKm+reachKm(seconds))) / metresPerKm}
+	grown := grownBetween(earlier.Within, earlier.IssuedAt, later.IssuedAt)
 	if later.Within == nil || grown.RadiusKm < later.Within.RadiusKm {
 		later.Within = grown
 		later.TimedIn = cmp.Or(earlier.TimedIn, earlier.Challenge)
 	}
+}
+
+// keepEarlierDevice gives the later origin the earlier one's device, as its circle has grown since. Its own timed circle stays.
+func keepEarlierDevice(later *api.Origin, earlier api.Origin) {
+	if earlier.Device == nil {
+		return
+	}
+	later.Device = grownBetween(earlier.Device, earlier.IssuedAt, later.IssuedAt)
+	later.DeviceAgeSeconds = earlier.DeviceAgeSeconds
+	later.TimedIn = later.Challenge
+	later.Challenge = earlier.Challenge
+}
+
+// grownBetween returns where a subject that was in the circle at one of the times can be at the other.
+func grownBetween(c *api.Circle, a, b int64) *api.Circle {
+	const metresPerKm = 1000
+	return &api.Circle{Centre: c.Centre, RadiusKm: math.Ceil(metresPerKm*(c.RadiusKm+reachKm(max(a-b, b-a)))) / metresPerKm}
 }
 
 // withoutFalseDevice drops a device that its own check's timing does not bear out, which release 0.6.0 may have kept.
@@ -100,7 +119,7 @@ func narrows(later, earlier *api.Origin, scale float64) bool {
 	return true
 }
 
-// overrules reports whether a verdict is CONFIRMED, and so outranks an earlier device's word. Earlier timing must allow it.
+// overrules reports whether a verdict is CONFIRMED, and earlier timing allows it, so that only a device's word can be against it.
 func overrules(later *api.Claims, earlier *api.Origin) bool {
 	timed := &api.Origin{IssuedAt: earlier.IssuedAt, Within: earlier.Within}
 	return later.Outcome == api.Confirmed && !TravelOf(timed, &api.Finding{Within: later.Within}, later.IssuedAt).Impossible

@@ -65,6 +65,26 @@ func TestAProofOutranksADevicesEarlierWordButNotAnotherProof(t *testing.T) {
 	assert.Equal(t, doubted, doubtsOf(proves(0, newark), proves(1, denver), proves(2, denver)))
 }
 
+func TestASecondConfirmedClearsNoTravelSinceTheFifthRule(t *testing.T) {
+	const doubted = api.DoubtImpossibleTravel
+	byRule5 := func(steps ...step) []api.Doubt {
+		for i := range steps {
+			steps[i].Rule = api.DiscsRule
+		}
+		return doubtsOf(steps...)
+	}
+	assert.Equal(t, []api.Doubt{"", doubted, doubted, doubted, ""},
+		byRule5(says(0, newark, 5), proves(1, denver), proves(2, denver), proves(7700, denver), proves(7800, denver)))
+	assert.Equal(t, []api.Doubt{"", doubted, doubted, doubted},
+		byRule5(says(0, newark, 5), proves(7000, denver), says(7001, newark, 5), says(7002, newark, 5)), "the proof still rules out the earlier place")
+	assert.Equal(t, []api.Doubt{"", doubted, doubted}, byRule5(proves(0, newark), proves(1, denver), proves(2, denver)))
+
+	wrongFix := proves(1, denver)
+	wrongFix.Device.Position, wrongFix.Device.KmInside = newark, -2500
+	assert.Equal(t, []api.Doubt{"", doubted, ""}, byRule5(says(0, denver, 5), wrongFix, proves(2, denver)), "a position that timing contradicts")
+	assert.Equal(t, []api.Doubt{"", doubted, ""}, doubtsOf(says(0, newark, 5), proves(1, denver), proves(2, denver)), "an earlier rule")
+}
+
 func TestAFakedDeviceDoesNotStandInForEarlierTiming(t *testing.T) {
 	assert.Equal(t, []api.Doubt{"", "", "", api.DoubtImpossibleTravel, api.DoubtImpossibleTravel, ""},
 		doubtsOf(proves(0, newark), says(1, newark, 5), says(2, newark, 5), proves(3, denver), proves(4, denver), proves(flight, denver)))
