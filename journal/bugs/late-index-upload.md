@@ -24,6 +24,13 @@ A deleted segment leaves a tombstone in the bucket until such a wait has ended, 
 
 **Cost.** With an archive, `audit erasure` says yes 15 minutes later than the data has gone. Each purge lists the packs twice. The replicas' own count of pending purges, which backups and alerts go by, does not wait.
 
-**Limits.** A put that lands after 15 minutes is outside the fault model: nothing tells it from one that was dropped. By reading, a late slice of a pack that has since expired whole is found only by the replica that sent it, until that restarts.
+**Limits.** A put that lands after 15 minutes is outside the fault model: nothing tells it from one that was dropped.
 
-**Tests.** `TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt`, `TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged`, `TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts` and `TestAnErasureIsNotPurgedBeforeItsLastListing`.
+**Two more, with the same cause.** Only the sender's memory knew of these puts, so a restart lost them, and the last listing did not look. The author found the first by reading, and a tester (a model) the second, and showed both.
+
+- A slice lands after its pack has expired whole. It has no head, so no listing of packs leads to it. A deleted pack now leaves a tombstone too.
+  Unlike a segment's id, a pack's name can be used again. So its slices stay if the snapshot wants it or it has a head.
+- A small pack's first put lands after a purge has found no object. The pack's next upload replaces it, and a bucket with versions keeps the erased verdict for good.
+  The last listing now also visits each pack that is not yet archived or has more than one version.
+
+**Tests.** `TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt`, `TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged`, `TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts` and `TestAnErasureIsNotPurgedBeforeItsLastListing`. The rest are in `internal/ledger/store/purge_late_test.go`.

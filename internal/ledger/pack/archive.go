@@ -55,29 +55,44 @@ var (
 )
 
 // ListArchive returns the packs that an archive has. Only their sums are known.
-func ListArchive(ctx context.Context, a Archive) ([]Info, error) { return listPacks(ctx, a.List) }
+func ListArchive(ctx context.Context, a Archive) ([]Info, error) {
+	packs, _, err := listPacks(ctx, a.List)
+	return packs, err
+}
 
 // ListVersions is ListArchive, and includes packs of which only earlier versions are left.
 func ListVersions(ctx context.Context, a Archive) ([]Info, error) {
+	packs, _, err := ListReplaced(ctx, a)
+	return packs, err
+}
+
+// ListReplaced is ListVersions, and also returns the sums of those that have more than one version.
+func ListReplaced(ctx context.Context, a Archive) (packs []Info, replaced map[[32]byte]bool, _ error) {
 	return listPacks(ctx, a.ListVersions)
 }
 
-func listPacks(ctx context.Context, list func(context.Context, string) ([]string, error)) (packs []Info, _ error) {
+func listPacks(ctx context.Context, list func(context.Context, string) ([]string, error)) (packs []Info, repeated map[[32]byte]bool, _ error) {
+	repeated = map[[32]byte]bool{}
 	for _, digit := range "0123456789abcdef" {
 		names, err := list(ctx, string(digit))
 		if err != nil {
-			return nil, fmt.Errorf("list the archive: %w", err)
+			return nil, nil, fmt.Errorf("list the archive: %w", err)
 		}
 		slices.Sort(names)
-		for _, name := range slices.Compact(names) {
+		for i, name := range names {
 			var info Info
 			sum, _ := hex.DecodeString(strings.TrimSuffix(name, ".pack")) // Another object's name does not come back the same.
-			if copy(info.Sum[:], sum); info.Name() == name {
+			copy(info.Sum[:], sum)
+			switch {
+			case info.Name() != name:
+			case i > 0 && name == names[i-1]:
+				repeated[info.Sum] = true
+			default:
 				packs = append(packs, info)
 			}
 		}
 	}
-	return packs, nil
+	return packs, repeated, nil
 }
 
 // replacedTries is enough for each replica to purge a pack under a read.
@@ -139,8 +154,11 @@ func (f Folder) put(ctx context.Context, info *Info, content io.ReaderAt, size i
 	return Folder{}.useContent(ctx, content, size, info, func(whole *Reader) error { return f.putSlices(ctx, info, whole) })
 }
 
-// Discard deletes every version of a pack from the archive.
+// Discard deletes every version of a pack from the archive. It leaves a tombstone for slices that may yet land.
 func (f Folder) Discard(ctx context.Context, info *Info) error {
+	if err := f.markDiscarded(ctx, info); err != nil {
+		return err
+	}
 	if err := DiscardAll(ctx, f.Archive, slicePrefix(info)); err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/rpc"
-	"regioncheck/internal/ledger/search"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -31,7 +30,7 @@ var errBackupUnswept = fmt.Errorf("%w: the backup has not been listed without re
 //
 //  1. It hears from every replica, in its own term, that it has purged. None sends the removed data after that.
 //  2. It waits for as long as the archive may take to carry out a request.
-//  3. It lists the backup, the packs and the deleted segments' shards once more, deletes what has come, and records that in the ledger.
+//  3. It lists the backup, the packs and the parts of what has been deleted once more, deletes what has come, and records that in the ledger.
 //
 // Only the record lasts: a new leader begins the waits again. One goroutine owns every field.
 type lastLister struct {
@@ -50,7 +49,7 @@ type lateWait struct {
 	// base is an entry of the log. No object of the backup that begins at or after it has the removed data.
 	base uint64
 	// tombstones were in the archive when it began.
-	tombstones []search.Tombstone
+	tombstones []pack.Tombstone
 }
 
 func (e *engine) lastListingLoop() {
@@ -119,7 +118,7 @@ func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
 		}
 		wait.base = writer.PurgedBase()
 	}
-	tombstones, err := search.Tombstones(ctx, l.cfg.Archive)
+	tombstones, err := pack.Tombstones(ctx, l.cfg.Archive)
 	if err != nil {
 		return err
 	}
@@ -158,7 +157,7 @@ func (l *lastLister) purgedByAll(ctx context.Context, rev uint64) (_ uint64, hea
 // listAgain takes step 3.
 func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uint64) error {
 	if wait.rev <= listedRev {
-		if err := l.purger.DeleteLateShards(ctx, wait.tombstones); !errors.Is(err, pack.ErrKept) { // A lock is no failure until it holds up a purge.
+		if err := l.purger.DeleteLateParts(ctx, wait.tombstones); !errors.Is(err, pack.ErrKept) { // A lock is no failure until it holds up a purge.
 			return err
 		}
 		return nil
@@ -166,10 +165,10 @@ func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uin
 	if writer := l.shipment.writer.Load(); l.ships() && (writer == nil || !writer.SweptSince(wait.ends, wait.base)) {
 		return errBackupUnswept
 	}
-	if err := l.purger.DeleteLateShards(ctx, wait.tombstones); err != nil {
+	if err := l.purger.DeleteLateParts(ctx, wait.tombstones); err != nil {
 		return err
 	}
-	if err := l.purger.PurgeLatePacks(ctx, wait.rev); err != nil {
+	if err := l.purger.PurgeLatePacks(ctx, listedRev, wait.rev); err != nil {
 		return err
 	}
 	if err := l.changeArchiveRecord(func(r *store.ArchiveRecord) { r.LastListedRev = max(r.LastListedRev, wait.rev) }); err != nil {

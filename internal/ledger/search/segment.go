@@ -91,7 +91,7 @@ func (s *Segment) Retire(ctx context.Context, a pack.Archive) error { return s.m
 
 // Delete deletes every version of a retired segment's shards, and only then its markers. It leaves a tombstone.
 func (s *Segment) Delete(ctx context.Context, a pack.Archive) error {
-	if err := s.put(ctx, a, tombstonePrefix+s.ID, nil); err != nil {
+	if err := pack.TombstoneFor(s.shardPrefix()).Put(ctx, a); err != nil {
 		return err
 	}
 	if err := pack.DiscardAll(ctx, a, s.shardPrefix()); err != nil {

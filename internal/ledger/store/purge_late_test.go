@@ -1,13 +1,15 @@
 package store
 
 import (
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/pack"
-	"regioncheck/internal/ledger/search"
+	"regioncheck/internal/ledger/pack/packtest"
 )
 
 func TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts(t *testing.T) {
@@ -20,15 +22,14 @@ func TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts(t *testing.T) {
 	require.NoError(t, err)
 	l.remove("", 3) // An expiry has the segment made again.
 	require.NoError(t, l.settle())
-	require.NoError(t, l.Close())
-	l.Store = mustOpenSmall(t, l.opts.FS, l.archive)
-	tombstones, err := search.Tombstones(t.Context(), l.archive)
+	l.restart()
+	tombstones, err := pack.Tombstones(t.Context(), l.archive)
 	require.NoError(t, err)
 
-	for _, needless := range [][]search.Tombstone{nil, tombstones} {
+	for _, needless := range [][]pack.Tombstone{nil, tombstones} {
 		_, kept := l.archive.Objects.LoadOrStore(shards[0], late)
 		require.False(t, kept)
-		require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateShards(t.Context(), needless))
+		require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateParts(t.Context(), needless))
 		left, err := l.archive.ListVersions(t.Context(), "shard-")
 		require.NoError(t, err)
 		require.NotContains(t, left, shards[0])
@@ -37,4 +38,114 @@ func TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, left)
 	l.requireFound()
+}
+
+// restart forgets every put that had no answer.
+func (l *indexed) restart() {
+	leastSliced := l.packs.LeastSliced
+	require.NoError(l.t, l.Close())
+	l.Store = mustOpenSmall(l.t, l.opts.FS, l.archive)
+	l.packs.LeastSliced = leastSliced
+}
+
+// listLast does what the leader does once no upload can land.
+func (l *indexed) listLast() {
+	purger := l.NewPurger(new(sync.Mutex), in(founding))
+	require.NoError(l.t, purger.Purge(l.t.Context()))
+	tombstones, err := pack.Tombstones(l.t.Context(), l.archive)
+	require.NoError(l.t, err)
+	require.NoError(l.t, purger.DeleteLateParts(l.t.Context(), tombstones))
+	require.NoError(l.t, purger.PurgeLatePacks(l.t.Context(), 0, purger.Purged()))
+}
+
+// objects returns the current versions of those with a prefix.
+func (l *indexed) objects(prefix string) map[string]any {
+	found := map[string]any{}
+	for name, content := range l.archive.Objects.Range {
+		if strings.HasPrefix(name.(string), prefix) {
+			found[name.(string)] = content
+		}
+	}
+	return found
+}
+
+func (l *indexed) land(late map[string]any) {
+	require.NotEmpty(l.t, late)
+	for name, content := range late {
+		_, there := l.archive.Objects.LoadOrStore(name, content)
+		require.False(l.t, there, "the put's condition would have failed")
+	}
+}
+
+func TestASliceThatLandsAfterItsPackHasExpiredIsDeletedThoughTheReplicaRestarts(t *testing.T) {
+	l := newIndexed(t)
+	l.packs.LeastSliced = 1
+	l.fill(1)
+	require.NoError(t, l.settle())
+	late := l.objects("slice-")
+	l.remove("", len(l.wagers))
+	require.NoError(t, l.settle())
+	l.restart()
+	l.land(late)
+
+	l.listLast()
+	for _, prefix := range []string{"slice-", "tombstone-"} {
+		left, err := l.archive.ListVersions(t.Context(), prefix)
+		require.NoError(t, err)
+		require.Empty(t, left)
+	}
+}
+
+func TestATombstoneCostsNoSliceOfAPackThatIsWantedAgain(t *testing.T) {
+	for name, test := range map[string]struct{ named, headless bool }{
+		"an operator has yet to put its head back": {named: true, headless: true},
+		"a peer has uploaded it":                   {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newIndexed(t)
+			l.packs.LeastSliced = 1
+			l.fill(1)
+			require.NoError(t, l.settle())
+			info := l.Snapshot().Packs[0]
+			head, slices := l.objects(info.Name()), l.objects("slice-")
+			require.NoError(t, l.packs.Discard(t.Context(), &info))
+			l.land(slices)
+			if !test.headless {
+				l.land(head)
+			}
+			if !test.named {
+				l.publish(new(Snapshot))
+			}
+			require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateParts(t.Context(), nil))
+			require.Equal(t, slices, l.objects("slice-"))
+		})
+	}
+}
+
+func TestAFirstPutThatLandsAfterAnErasureIsPurgedThoughTheReplicaRestarts(t *testing.T) {
+	for name, archivedSince := range map[string]bool{"still on disk": false, "archived since": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newIndexed(t)
+			l.fill(1)
+			l.commit(saves(l.Applied().TimeMs + 10))
+			l.pack(t)
+			info := l.Snapshot().Packs[0]
+			sent, err := disklog.ReadFile(l.opts.FS, l.packs.Path(&info))
+			require.NoError(t, err)
+			l.remove("guest 0.", len(l.wagers))
+			l.commit(saves(l.Applied().TimeMs + 10))
+			l.pack(t)
+			require.NoError(t, l.Tidy(t.Context()))
+			purger := l.NewPurger(new(sync.Mutex), in(founding))
+			require.NoError(t, purger.Purge(t.Context()))
+			require.Zero(t, purger.Pending())
+			l.land(map[string]any{info.Name(): sent})
+			if archivedSince {
+				archiveAll(t, purger)
+			}
+
+			l.listLast()
+			require.Empty(t, packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("guest 0.")))
+		})
+	}
 }
