@@ -23,6 +23,9 @@ An archived pack that the index lacks is now always read whole. Before, that beg
 A search by subject reads up to seven packs whole in an archive that is too small for an index.
 A rehearsal, or a ledger that has lost an erasure, fails searches in the blocks that were purged without its knowledge. Erasing that subject again cures it.
 
-**What is left.** Packs from before cluster version 4 have no commitments.
+**A regression,** found by a tester (a model). `backup audit --subject` failed once anybody in the same block had been erased after the backup, since a backup knows of no later erasure.
+It has no key to verify the archive's list with, and signs nothing. So it takes redactions as they are, as 0.7.0 did: `TestABackupIsSearchedThoughAnotherSubjectHasBeenErasedSince`.
+
+**What is left.** Packs from before cluster version 4 have no commitments, and `backup audit` checks none.
 
 **Tests.** `owner_test.go` in `internal/ledger/pack`, and `TestASearchNoticesAPackThatWasRedactedBeforeItWasIndexed`.

@@ -13,7 +13,7 @@ var errRead = errors.New("the backup was only read")
 
 // Read gives use a backup's content, which it lays out in the empty folder work. No ledger can start there.
 func Read(ctx context.Context, fs vfs.FS, dir, work string, archive pack.Archive, progress Progress, use func(*Content) error) (err error) {
-	to := Target{FS: fs, Dir: fs.PathJoin(work, "content"), Archive: archive, Use: func(content *Content, _ *Target) error {
+	to := Target{FS: fs, Dir: fs.PathJoin(work, "content"), Archive: archive, onlyRead: true, Use: func(content *Content, _ *Target) error {
 		err = use(content)
 		return errRead
 	}}

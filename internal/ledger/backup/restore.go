@@ -64,6 +64,8 @@ type Target struct {
 	Version version.Cluster
 	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the replicas.
 	Use func(*Content, *Target) error
+	// onlyRead says that no ledger will start there.
+	onlyRead bool
 }
 
 // Restore fills an empty data folder from a backup. The result is a new
@@ -94,7 +96,8 @@ func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Pro
 		return Restored{}, err
 	}
 	r := restorer{last: snap.Last()}
-	if r.store, err = store.Open(store.Options{FS: to.FS, Dir: to.Dir, Log: slog.Default(), Failed: fail, Archive: to.Archive, Context: ctx}); err != nil {
+	r.store, err = store.Open(store.Options{FS: to.FS, Dir: to.Dir, Log: slog.Default(), Failed: fail, Archive: to.Archive, Outdated: to.onlyRead, Context: ctx})
+	if err != nil {
 		return Restored{}, err
 	}
 	var restored Restored

@@ -197,7 +197,7 @@ func (f *finder) confirm(l *lead, block int, verdicts []pack.Verdict) error {
 	if q.Subject+q.Context == "" {
 		return nil
 	}
-	if err := f.store.removals.Explain(verdicts); err != nil {
+	if err := f.store.removals.Explain(verdicts); err != nil && !f.store.opts.Outdated {
 		return err
 	}
 	if !l.indexed() || slices.ContainsFunc(verdicts, func(v pack.Verdict) bool {

@@ -42,6 +42,8 @@ type Options struct {
 	Window uint64
 	// Archive may be nil.
 	Archive pack.Archive
+	// Outdated is for a backup that is only read. The ledger has gone on erasing in the archive, so searches need no removal to explain a redaction.
+	Outdated bool
 	// Context, if set, ends reads that wait for the archive.
 	Context context.Context
 	// Failed is told of errors in the background. The store must then be opened again.
