@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
@@ -78,6 +79,20 @@ func TestARestoredLedgerServesOnceTheReplicasThatWillNotReturnAreRemoved(t *test
 		c.must("replica", "remove", "l2")
 		require.True(t, c.givesAVerdict())
 		c.awaitHealth()
+	})
+}
+
+func TestARestoredLedgerAnswersNoRevocationOfAnotherNodeFromAMinority(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 3, 2, 5)
+		c.must("backup", c.tape(), "--credentials", c.Credentials("l1"))
+		c.restoreOnTheFirst("l1", "l2", "l3")
+		c.stop("c2")
+		_, _, refusal := c.command("coordinators", "remove", "c2", "--force", "--url", c.URLs[0])
+		assert.Contains(t, refusal, "too few replicas have copied")
+		token := c.must("nodes", "replace", "v5", "--force", "--url", c.URLs[0])
+		_, _, refusal = c.command("join", filepath.Join(t.TempDir(), "v5"), "--token-file", c.file(token), "--url", c.URLs[0])
+		assert.Contains(t, refusal, "most replicas")
 	})
 }
 

@@ -16,3 +16,6 @@ The answers to erasures, holds and revocations wait too, except on the routes th
 A list that comes late can end a learner's enrolment, so `replica remove` now takes a member that is not enrolled. To remove those unasked could leave one voter serving.
 
 **Tests.** `TestARecoveredLedgerSavesOnlyOnAMajorityOfItsPlan`, `TestARestoredLedgerAnswersNoVerdictOrErasureFromAMinority`, `TestARestoredLedgerServesOnceTheReplicasThatWillNotReturnAreRemoved` and `TestAReplicaThatALateListEndsCanBeRemovedFromARestoredLedger`.
+
+**One more,** found by a tester (a model). The route that removes a replica could not wait for the others, and it removes verifiers and coordinators too. So their revocation was answered from one disk,
+and so was a `join` that replaced one. Only a replica's is spared the wait now: `TestARestoredLedgerAnswersNoRevocationOfAnotherNodeFromAMinority`.

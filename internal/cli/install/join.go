@@ -14,9 +14,9 @@ import (
 	"regioncheck/internal/pki/keyring"
 )
 
-// ErrUnarchived means that Join has written the credentials, and that the archive lacks the revocation of those before them.
-var ErrUnarchived = errors.New("the old machine's credentials are revoked, but the archive does not have that yet, so a loss of every replica would undo it: " +
-	"start this node, and see 'regioncheck status'")
+// ErrUnarchived means that Join has written the credentials, and that the archive or most replicas lack the revocation of those before them.
+var ErrUnarchived = errors.New("the old machine's credentials are revoked, but the archive does not have that yet, or most replicas do not, " +
+	"so a loss of replicas could undo it: start this node, and see 'regioncheck status'")
 
 // Join trades a token for a node's credentials, which it writes to dir. The client needs no API key.
 // If it is interrupted, it can be called again with the same token, or with one that replaces the node.

@@ -32,8 +32,8 @@ type Welcome struct {
 	Spec        api.NodeSpec `json:"spec"`
 	Certificate []byte       `json:"certificate"`
 	Cluster     Cluster      `json:"cluster"`
-	// Unarchived says that the node replaces another, whose revocation the archive does not have yet. The new node gets its
-	// certificate even so, since a cluster must be mended while its bucket is down.
+	// Unarchived says that the node replaces another, whose revocation the archive or most replicas do not have yet.
+	// The new node gets its certificate even so, since a cluster must be mended while its bucket is down.
 	Unarchived bool `json:"unarchived,omitzero"`
 }
 
@@ -72,7 +72,7 @@ func (r *Registry) Join(ctx context.Context, request JoinRequest, mayReplace fun
 	if err == nil {
 		welcome.Cluster, err = r.cluster(r.Catalog.Snapshot(), identity.Role(welcome.Spec.Role))
 		r.reports.note(welcome.Spec.Name, Report{})
-		welcome.Unarchived = replaces && !r.archivedSoon(ctx)
+		welcome.Unarchived = replaces && !r.revocationLasts(ctx, identity.Role(welcome.Spec.Role))
 	}
 	return welcome, err
 }
@@ -80,10 +80,15 @@ func (r *Registry) Join(ctx context.Context, request JoinRequest, mayReplace fun
 // archivePatience leaves time for the rest of a join's request.
 const archivePatience = 3 * time.Second
 
-func (r *Registry) archivedSoon(ctx context.Context) bool {
+// revocationLasts reports whether the archive has it soon, and most replicas do. A replica's cannot wait for a restored ledger's other replicas.
+func (r *Registry) revocationLasts(ctx context.Context, of identity.Role) bool {
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
-	return r.Catalog.AwaitArchive(ctx) == nil
+	if r.Catalog.AwaitArchive(ctx) != nil {
+		return false
+	}
+	onAMinority, err := r.Catalog.OnAMinority(ctx)
+	return of == identity.Ledger || err == nil && !onAMinority
 }
 
 // admit stores a new node and returns its certificate.

@@ -16,13 +16,8 @@ const notArchived = "this is in force, but the archive does not have it yet, so 
 // notSpread is the same for a restored ledger, which commits on fewer than a majority until the other replicas have copied it.
 const notSpread = "this is in force, but too few replicas have copied the restored ledger, so the loss of a disk could undo it: the operator's `regioncheck status` names them"
 
-// MendsLedger is for a route by which the operator brings those replicas back or removes them. It cannot wait for them.
-func MendsLedger(handle func(*Request) (any, error)) func(*Request) (any, error) {
-	return func(r *Request) (any, error) {
-		r.mendsLedger = true
-		return handle(r)
-	}
-}
+// MendsLedger is for a request by which the operator brings one of those replicas back or removes it. It cannot wait for them.
+func (r *Request) MendsLedger() { r.mendsLedger = true }
 
 // AnswerOnceArchived makes the answer wait even if the request writes nothing. That is for the repeat of a change which is
 // in force, and perhaps not in the archive.

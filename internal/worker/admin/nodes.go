@@ -44,6 +44,7 @@ func (s *service) invite(r *web.Request) (any, error) {
 	if err := r.Decode(&invitation, maxBodyBytes); err != nil {
 		return nil, err
 	}
+	r.MendsLedger() // Any node may be needed for that, and only its join revokes the one before it.
 	return r.Change(func(tx *catalog.Tx) (any, error) { return enrol.Invite(tx, invitation) })
 }
 

@@ -39,9 +39,11 @@ func (s *service) removeNode(r *web.Request) (any, error) {
 	}
 	node, known := enrol.Nodes.Get(snapshot, name)
 	if known && node.Role() == identity.Ledger {
+		r.MendsLedger()
 		return s.removeReplica(r, name)
 	}
 	if !known && s.isMember(r.Context(), name) { // A list that came after a recovery has ended only its enrolment.
+		r.MendsLedger()
 		return done{}, s.setMember(r.Context(), api.NodeSpec{Name: name}, false)
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
