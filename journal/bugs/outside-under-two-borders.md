@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestARejectionHoldsAgainWhateverBordersCameBetween`, and the model.
+
+Since [0.8.0](../measured-statements.md#outside) a dropped rejection flags nothing, and the test is `TestOutsideFollowsFromTheRejectionsAndTheBorderInForce`.

@@ -37,3 +37,5 @@ While the ledger is stopped no fix is possible: an honest agent's submission is 
 The same holds for a slot whose ask was refused. A slot that got its challenge in an overload could be told apart, but only by a write to the ledger for each challenge, just when it is full. That was not built.
 
 **Fixed later** for overload, by [recording which slots were refused](../own-faults.md). The test is `TestAHostThatWithholdsSlotsWhileOthersAreRefusedIsFlagged`.
+
+Since [0.8.0](../measured-statements.md) no slot is excused in a statement, and one that an outage touched raises no alert. Of these tests only `TestATenantsFloodDoesNotCrowdOutItsSlots` is left.

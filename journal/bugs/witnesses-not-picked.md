@@ -15,3 +15,5 @@
 **Left.** A host that delays every answer leaves no anchor, and is then judged [by its round trips alone](moved-data-never-scored.md).
 
 **Tests.** `TestTheNearestVerifiersStandInForWitnessesThatAreNotPicked` and `TestAHostThatWithholdsReportsSoAsNeverToBeConfirmedIsScored`.
+
+Since [0.8.0](../measured-statements.md) the stand-ins decide only whether a slot is clean, and raise no alert. Those tests gave way to `TestWhatASlotCountsFor` and `TestOnlyTheNearestVerifiersJudgeTheSlotOfAServerWithNoWitnesses`.

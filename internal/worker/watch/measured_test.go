@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/geo"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/worker/watch/wording"
@@ -362,22 +364,52 @@ func TestOneLyingWitnessGivesNoBoundToAServerThatIsNeverConfirmed(t *testing.T) 
 	fromMs := r.NowMs()
 	r.enrol("db")
 	r.setData("db", commitment(1).String())
-	away := func(liar int) attempt {
-		a := r.slot(uint8(dataproof.Near.Probes))
-		a.access = 20 * time.Millisecond
-		slow := a.lie
-		a.lie = func(i int, report *wire.Report) {
-			if slow(i, report); i == liar {
-				report.Slow = 0
-			}
-		}
-		return a
-	}
 	for slot := range 60 {
+		away := r.slotWithOneClean(slot % len(r.colorado.Verifiers))
+		away.access = 20 * time.Millisecond
 		r.enterSlot()
-		require.Equal(t, api.Inconclusive, r.check("db", away(slot%len(r.colorado.Verifiers))))
+		require.Equal(t, api.Inconclusive, r.check("db", away))
 	}
 	sampling := r.stated("", fromMs).Servers[0].Sampling
 	require.Positive(t, sampling.Clean)
 	assert.Equal(t, 100, sampling.UnnoticedPercent)
+}
+
+func TestALongerIntervalBringsNoCheckBack(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.check("a", internet)
+	r.serve(3 * interval)
+	r.change("a", api.ServerChange{IntervalSeconds: 3600})
+	r.serve(interval)
+	assert.Equal(t, 2*interval.Milliseconds(), r.stated("", fromMs).StateMs[api.StateUnprovable])
+}
+
+func TestOnlyTheNearestVerifiersJudgeTheSlotOfAServerWithNoWitnesses(t *testing.T) {
+	var km []float64
+	for _, v := range newRig(t).colorado.Verifiers {
+		km = append(km, geo.DistanceKm(geo.Point(denver.Position), geo.Point(v.Listing.Position)))
+	}
+	for lucky := range km {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("db")
+		r.setData("db", commitment(1).String())
+		r.answerSlot(r.slotWithOneClean(lucky))
+		r.skip(time.Second)
+		assert.Equal(t, km[lucky] <= slices.Sorted(slices.Values(km))[1], r.stated("", fromMs).Servers[0].Sampling.Clean == 1, lucky)
+	}
+}
+
+// slotWithOneClean has slow answers at every other verifier.
+func (r *rig) slotWithOneClean(verifier int) attempt {
+	a := r.slot(uint8(dataproof.Near.Probes))
+	slow := a.lie
+	a.lie = func(i int, report *wire.Report) {
+		if slow(i, report); i == verifier {
+			report.Slow = 0
+		}
+	}
+	return a
 }
