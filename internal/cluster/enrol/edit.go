@@ -14,8 +14,9 @@ func CheckEdit(old, spec api.NodeSpec) error {
 	if err := checkSuccessor(old, spec); err != nil {
 		return err
 	}
-	// The old machine has the same keys, so it could pass the survey for the new one.
-	if hostOf(old) != hostOf(spec) && spec.PeerUDP != "" && (spec.PeerUDP == old.PeerUDP || spec.PeerUDP == old.Address) {
+	// The old machine has the same keys, so it could pass the survey for the new one. Once restarted, it listens on any new port too.
+	peers := hostOf(spec.PeerUDP)
+	if hostOf(old.Address) != hostOf(spec.Address) && peers != "" && (peers == hostOf(old.PeerUDP) || peers == hostOf(old.Address)) {
 		return api.Refuse(api.CodeConflict, "%s has a new host, but its peer_udp %s may still lead to the old machine: change that too, "+
 			"or leave it out. If it is the same machine, put it back in a second edit", old.Name, spec.PeerUDP)
 	}
@@ -37,11 +38,11 @@ func checkSuccessor(old, spec api.NodeSpec) error {
 
 // Moves reports whether a verifier's new description may be of another place than the one that was surveyed.
 func Moves(old, spec api.NodeSpec) bool {
-	return old.Position != spec.Position || old.ErrorKm != spec.ErrorKm || hostOf(old) != hostOf(spec)
+	return old.Position != spec.Position || old.ErrorKm != spec.ErrorKm || hostOf(old.Address) != hostOf(spec.Address)
 }
 
-func hostOf(spec api.NodeSpec) string {
-	host, _, _ := net.SplitHostPort(spec.Address) // CheckSpec has passed it.
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address) // CheckSpec has passed it, or it is empty.
 	return host
 }
 

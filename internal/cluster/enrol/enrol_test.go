@@ -2,6 +2,7 @@ package enrol_test
 
 import (
 	"crypto/x509"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -268,7 +269,8 @@ func TestAVerifiersHostIsNotEditedWithoutItsAddressForPeers(t *testing.T) {
 		o.join(api.Invitation{Node: old})
 		moved := old
 		moved.Address = "198.51.100.9:7402"
-		for _, peerUDP := range []string{old.PeerUDP, old.Address} {
+		oldHost, _, _ := strings.Cut(old.Address, ":")
+		for _, peerUDP := range []string{old.PeerUDP, old.Address, "10.0.0.1:7500", oldHost + ":7500"} {
 			moved.PeerUDP = peerUDP
 			o.change(func(tx *catalog.Tx) error {
 				require.ErrorContains(t, enrol.Edit(tx, moved), "may still lead to the old machine")
