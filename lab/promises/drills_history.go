@@ -226,11 +226,11 @@ func (d *drill) returnAfterRestore() {
 	d.wait(time.Second)
 	defer d.excuse(oneVoter)()
 	d.restore(backup, "l1", since)
-	d.hold(d.ctx, period{Kind: "while the restored ledger was on one disk", ReadsOnly: true}, periodLength)
+	d.hold(d.ctx, period{Kind: "while the restored ledger was on one disk", ReadsOnly: true, Each: true}, normalWithin)
 
 	d.revive(old...)
 	d.restart("c1")
-	d.hold(d.ctx, period{Kind: "beside the replaced ledger", ReadsOnly: true}, periodLength)
+	d.hold(d.ctx, period{Kind: "beside the replaced ledger", ReadsOnly: true, Each: true}, normalWithin)
 	d.pause("l1")
 	d.restart("c2")
 	d.wait(time.Second)

@@ -86,6 +86,12 @@ func (f *findings) judgeReadsOnly(p period) {
 			f.breaks("4 the ledger serves when the docs say so", "no read of kind %s was answered %s", kind, p.Kind)
 		}
 	}
+	for _, via := range coordinatorNames {
+		answered := func(r read) bool { return r.Via == via && r.Kind != readKeys && r.ok() && p.holds(r.reply) }
+		if p.Each && !slices.ContainsFunc(f.Reads, answered) {
+			f.breaks("4 the ledger serves when the docs say so", "%s answered no read %s", via, p.Kind)
+		}
+	}
 }
 
 // savedBetween says that the challenge's verdict was both made and returned in that time.

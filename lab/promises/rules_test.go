@@ -313,6 +313,12 @@ var plants = []violation{
 		f.measure(denver).Submissions = []submission{{reply: reply{Sent: 183 * second, Ended: 184 * second, Status: 503, Code: "unavailable", RetryAfter: true}}}
 	}},
 	{"4 the ledger serves when the docs say so", func(f *fake) { f.Periods = []period{{ReadsOnly: true, From: 149 * second, To: 159 * second}} }},
+	{"4 the ledger serves when the docs say so", func(f *fake) {
+		f.Periods = []period{{ReadsOnly: true, Each: true, From: 149 * second, To: 159 * second}}
+		for _, kind := range []string{readPage, readSubject, readHead, readKeys, readCheckpoint} {
+			f.Reads = append(f.Reads, read{Kind: kind, reply: reply{Sent: 150 * second, Ended: 151 * second, Status: 200, Via: "c1"}})
+		}
+	}},
 	{"2 too few verifiers never confirm", func(f *fake) { f.confirm(denver, []string{"v1", "v4", "v6"}, asIs) }},
 	{"2 too few verifiers never confirm", func(f *fake) { f.confirm(denver, ring, func(c *check) { c.Ask.Policy.MinVerifiers = 8 }) }},
 	{"2 ambiguity never confirms", func(f *fake) { f.confirm(point{40.999, -106}, ring, asIs) }},

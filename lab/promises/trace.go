@@ -192,7 +192,7 @@ type period struct {
 	From, To  instant
 	Stops     bool    `json:",omitempty"` // no answer takes the ledger's word
 	ReadsOnly bool    `json:",omitempty"` // reads are answered
-	Each      bool    `json:",omitempty"` // each coordinator returns a new CONFIRMED, with the right date
+	Each      bool    `json:",omitempty"` // each coordinator returns a new CONFIRMED, with the right date, or under ReadsOnly answers a read
 	Seamless  bool    `json:",omitempty"` // every challenge that is submitted in time gets its verdict
 	Copied    instant `json:",omitempty"` // of a rollback: when the old disks were current
 }
