@@ -1,4 +1,6 @@
-# Tests that had been weakened since 0.5.1
+# Tests that had been weakened
+
+## Since 0.5.1
 
 A reviewer (a model) found eight.
 
@@ -27,3 +29,26 @@ Second readers (models) found these looser.
 | A rehearsal's erasure in the drill `archive` | It must now fail, and still hide its subject. Any error passes, and so does a wait of 6 s |
 | The model of recovery | The product's design need not end a power cut beside an absent replica, nor restarts in turn while a zone is away. The largest searches with no twin, force or change of members are still of 0.6.0's design |
 | `.ci/upgrade` | It begins at 0.5.1. Only the drill `upgrade` begins at 0.6.0 |
+
+## Since 0.7.0
+
+A second reader (a model) compared `.ci`, `lab/promises`, `lab/check`, the scenarios and the Makefile with 0.7.0's, and read the tests that moved to fake time or went with the [floor](version-floor.md).
+The tests of statements and of consensus were left to other readers.
+
+| Check | Change | Verdict |
+|---|---|---|
+| The drill `restore` | Two periods required a CONFIRMED from each coordinator, and then only reads from any one | Looser than the new promise, by which a restored ledger gives no verdict from one disk. **Mended:** each coordinator must answer a read. That none gives a verdict while most replicas are down is newly required |
+| The drill `force`, and `TestForceBackupAndRestore` | When most replicas stop at once, they expect a stop where they expected service | The promise is withdrawn in the changelog. The stop and the later service are both required |
+| The drill `clocks` | Checks need not go on while most verifiers are ahead. Early dates are no longer excused | The first promise is withdrawn, and the second is stricter. No drill gives the excuse `behind` now, though a list of faults that is written by hand still can |
+| The drill `deleted` | A file stands in the folder's place while the stop is expected | Stricter, since it then requires service beside the dead replica. A folder that stays absent is no longer played there |
+| The drill `upgrade`, `.ci/cells`, and the step `roll` | They begin at 0.7.0, and `roll`, from 0.6.0, is gone. Extracts must always have a manifest | The upgrade from earlier releases is withdrawn. `.ci/upgrade` requires its refusal |
+| `.ci/upgrade` | A node that went back must exit and name the version, where `status` had to call it too old. Its last check has a second replica | As strict, for what 0.7.0 does. No real process shows that line of `status` now |
+| `rush` | Its link is sized by a measured save, and 1,000 saves come before the stall | As strict, and a run with under fourfold overload now fails |
+| The rule for decisions | A CONFIRMED may be `neither`, and `device.excluded` explains a doubt | Follows rule 5. The exclusion is worked out again from the discs |
+| `lab/check/recovery` | Deleted | It modelled the coordinators' proof, which is withdrawn. No exhaustive search replaces it: recovery now has only seeded simulations |
+| `.ci/archive` | Uploads land within 5 s | The wait is new, so nothing is looser. No real store is tested with the default of 15 minutes |
+| The step `archive` | After its restore, the other replicas are started before stray packs are deleted | The test was wrong once a restore kept them. It now also requires the refusal before that |
+| `.ci/stamps` | The old cases vouch for the host | As strict, since that was the default. Five new cases do not |
+| `make test`, and the order of steps and scenarios | Split into `test-crowded` and `test-quiet`. A scenario is judged in a second process, and the pool has 16 cores for 17 | Every test still runs, and each scenario keeps its cores. One test of a full link now has quiet cores, so it is easier to pass |
+| 19 tests of `internal/node`, and one of `client` | Fake time | The assertions are the same. They no longer meet the kernel's sockets, and work takes no time, so the two stops at once are less likely to overlap at every point |
+| Tests at cluster versions 1 and 2 | Deleted, or moved to version 3 or 4 | Each deleted one was of a deleted branch. One covered the guard against a finish that joins metros, which a stopped cluster now passes unchecked |

@@ -93,7 +93,7 @@ it needs --accept-loss, and otherwise exits with 3.`,
 	flags.StringVar(&r.planFile, "plan", "", "JSON file that describes the new nodes; default: the backup's")
 	flags.StringVar(&r.Data, "data", "", "the first replica's data folder, which must be empty")
 	flags.BoolVar(&r.KeepAuthority, "keep-authority", false, "leave verifiers, agents and clients as they are; never after a theft, or in a rehearsal")
-	flags.BoolVar(&r.KeepVersion, "mid-upgrade", false, "with --keep-authority and a backup folder: an upgrade is not finished, so keep the backup's cluster version")
+	flags.BoolVar(&r.KeepVersion, "mid-upgrade", false, "with --keep-authority and a backup folder: an upgrade is not finished, so keep the backup's cluster version, or use 3 if that is earlier")
 	flags.BoolVar(&r.Upgraded, "upgraded", false, "with --keep-authority and a backup folder from before an upgrade: that was finished, so verifiers of the earlier release may be shut out")
 	command.MarkFlagsMutuallyExclusive("mid-upgrade", "upgraded")
 	r.losses.addAuthority(command)
