@@ -73,3 +73,12 @@ So the aim of 3 s after a power cut is missed when a verifier is dead too. The r
 again, and the coordinator's for a verifier that it expects. They guard against rollbacks and voided reports, and were left alone.
 
 `bad-night --scale 0.05` paused for 0.67 and 0.59 s at its two restarts beside a lost zone, and kept every promise.
+
+The zone simulation and the random faults each played 10,000 seeds with three replicas, and with five. Those with spares, twins, snapshots, forces and coordinators played 250 to 500 each, for want of time.
+None lost an entry. Three seeds of the zone simulation with five replicas miss a time limit, and are not fixed:
+
+| Seed | Misses | Cause |
+|---|---|---|
+| 4477 | Service in 3 s after a power cut | The replicas leapt to different terms. Each leap counts as a failed election and doubles the wait, and two candidates then split the vote twice |
+| 8200 | The same | Not traced |
+| 5621 | A suspension in 5 s | The disks hung while idle, and had no write to fail for 0.6 s |
