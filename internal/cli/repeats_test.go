@@ -23,6 +23,8 @@ func TestAFlagThatHoldsOneValueIsNotGivenTwo(t *testing.T) {
 		"region inspect - --layer a --layer a --json --json":    "",
 		"region inspect - --where a=1 --where a=2":              "",
 		"check US-CO --waive anchor --waive survive_liar":       "",
+		"plan US-CO --weight US-CO=1 --weight US-WY=2":          "",
+		"__complete region inspect --layer a --wh":              "",
 		"check US-CO --subject --context --context a":           "",
 		"audit feed --cursor a -- cat --cursor b --cursor c -x": "",
 	} {
