@@ -23,6 +23,8 @@ The store is required, since the default was the unsafe choice. A caller that wa
 **A trial.** The guide's SQL and its store, taken from the page, ran on PostgreSQL 15 with a real cluster and Node's session. Two devices 21 km apart ended their checks together, 20 times.
 One was `near` and the other `impossible_travel` each time. With no store both were `near` each time. A subject with no row failed after one check.
 
+A tester (a model) raced three of Go's sessions 40 times against a store that lagged, was emptied, and lost, repeated or delayed its swaps. Of 1,200 calls 831 passed, each on a verdict that was stored right after its own previous one.
+
 A session also asked again without `previous` after `conflict`, for a cluster at version 1. That is gone with those clusters.
 
 **Left.** An overtaken pass whose repeat fails is never compared, and passes no wager. A `swap` that is not atomic cannot be told from one that is.
