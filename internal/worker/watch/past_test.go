@@ -191,16 +191,18 @@ func TestAStatementDoesNotDependOnWhenItIsFirstAskedFor(t *testing.T) {
 }
 
 func TestAnEditDoesNotReachBackWhenClocksDo(t *testing.T) {
-	r := newRig(t)
-	fromMs := r.NowMs()
-	r.enrol("a")
-	r.check("a", honest)
-	r.serve(5 * interval)
-	r.fail(-4 * interval)
-	r.change("a", api.ServerChange{IntervalSeconds: 86400})
-	r.fail(4 * interval)
-	r.serve(interval)
-	assert.Equal(t, map[api.ServerState]int64{api.StateConfirmed: 120_000, api.StateSilent: 240_000}, r.stated("", fromMs).StateMs)
+	for measured, check := range map[api.ServerState]attempt{api.StateConfirmed: honest, api.StateUnprovable: internet} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("a")
+		r.check("a", check)
+		r.serve(5 * interval)
+		r.fail(-4 * interval)
+		r.change("a", api.ServerChange{IntervalSeconds: 86400})
+		r.fail(4 * interval)
+		r.serve(interval)
+		assert.Equal(t, map[api.ServerState]int64{measured: 120_000, api.StateSilent: 240_000}, r.stated("", fromMs).StateMs)
+	}
 }
 
 func TestALongerIntervalProlongsNoConfirmationAndEndsNoSilence(t *testing.T) {
