@@ -389,7 +389,7 @@ func TestALongerIntervalBringsNoCheckBack(t *testing.T) {
 func TestOnlyTheNearestVerifiersJudgeTheSlotOfAServerWithNoWitnesses(t *testing.T) {
 	var km []float64
 	for _, v := range newRig(t).colorado.Verifiers {
-		km = append(km, geo.DistanceKm(geo.Point(denver.Position), geo.Point(v.Listing.Position)))
+		km = append(km, geo.DistanceKm(geo.Point(denver.Position), geo.Point(v.Position)))
 	}
 	for lucky := range km {
 		r := newRig(t)
