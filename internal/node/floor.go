@@ -52,7 +52,7 @@ func (n *node) askCoordinator(ctx context.Context) error {
 	defer caller.Reset()
 	news, err := n.keeper.ask(ctx, n.keeper.remote(caller), nil)
 	if err != nil {
-		return nil //nolint:nilerr // The keeper asks again.
+		return nil // The keeper asks again.
 	}
 	n.id.Version.Hear(news.Cluster.Version)
 	return n.id.Version.Active().CheckFloor()
