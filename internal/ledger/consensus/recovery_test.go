@@ -19,7 +19,18 @@ func between(from, to string, a, b *machine) bool {
 
 // Only two of five lose their disks, and the third holder of the entry has answered before it got it.
 func TestAnAnswerFromBeforeACommitDoesNotCloseARound(t *testing.T) {
-	s, m := serving(t, 5, Config{})
+	t.Run("all are active", func(t *testing.T) {
+		s, m := serving(t, 5, Config{})
+		commitAfterAnAnswer(t, s, m)
+	})
+	t.Run("one is suspended", func(t *testing.T) {
+		s, m := withSuspended(t, 5, 1)
+		commitAfterAnAnswer(t, s, m)
+	})
+}
+
+func commitAfterAnAnswer(t *testing.T, s *sim, m []*machine) {
+	t.Helper()
 	leader, first, holder := m[0], m[1], m[2]
 	old, committed := first.disk.clone(), len(s.committed)
 	s.blocked = func(from, to string, _ Message) bool { return !between(from, to, leader, first) }
@@ -44,7 +55,7 @@ func TestAnAnswerFromBeforeACommitDoesNotCloseARound(t *testing.T) {
 	require.False(t, served)
 	require.Equal(t, []string{holder.name}, first.node.Waiting())
 
-	s.blocked = nil
+	s.blocked, s.hears = nil, nil
 	require.True(t, s.serves(200))
 	require.NoError(t, s.violation)
 }

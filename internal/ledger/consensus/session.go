@@ -203,6 +203,7 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 		}
 		n.notePace(p)
 	case raftpb.MsgHeartbeatResp:
+		p.liveness.followedAt = n.ticks
 		n.step(m.raft)
 		n.notePace(p)
 	case raftpb.MsgPreVoteResp:

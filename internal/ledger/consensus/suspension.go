@@ -30,6 +30,7 @@ import (
 // nothing, and the round hears it. Its answer covers the term and the entry, or else shows the change.
 // An entry can also be committed after that answer, on an earlier run's acknowledgement, by a leader that the round has not heard.
 // Only a suspended leader is unheard, and mayCountEarlierRun keeps the others from helping it until it has dropped that run.
+// It drops that run only for a later generation, so closeRound lets no run begin on its word that the active voters have not met.
 //
 // The price is that a suspended voter cannot stand in for an active one that fails before it has been reinstated. If it could, an
 // old disk and the failed voter would later look just like a ledger that had lost power.
@@ -47,6 +48,8 @@ type liveness struct {
 	seenAt, vouchedAt int
 	// closed says that it has closed its connection since.
 	closed bool
+	// followedAt is the tick at which it last answered a heartbeat of this replica's.
+	followedAt int
 }
 
 // diskWork follows a replica's own writes.
@@ -196,9 +199,18 @@ func (n *Node) seesQuorum() bool {
 	return n.makesQuorum(len(slices.DeleteFunc(n.active(), unseen)))
 }
 
+// followedByQuorum reports whether enough active voters answer this leader's heartbeats, or may yet.
+// They may be too far behind to commit, and a new term would make them fetch their snapshots again.
+func (n *Node) followedByQuorum() bool {
+	absent := func(name string) bool {
+		return n.ticks-max(n.ledAt, n.peer(name).liveness.followedAt) > 2*quorumTicks+n.votingDelay()
+	}
+	return n.makesQuorum(len(slices.DeleteFunc(n.active(), absent)))
+}
+
 // tickSuspension has the leader reinstate the voters that are back, or else suspend those that are gone.
 func (n *Node) tickSuspension() {
-	if n.suspended(n.cfg.Name) && n.ticks-n.ledAt > 2*quorumTicks+n.votingDelay() {
+	if n.suspended(n.cfg.Name) && !n.followedByQuorum() {
 		n.raiseTerm(n.state.Term + 1) // Raft counts the leader itself when it checks for a majority.
 		return
 	}

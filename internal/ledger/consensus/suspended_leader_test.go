@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// onlyAmong loses every message but those between the given machines.
+func (s *sim) onlyAmong(machines ...*machine) {
+	s.hears = func(from, to *machine) bool { return slices.Contains(machines, from) && slices.Contains(machines, to) }
+}
+
+// Nobody else can win, and a snapshot is good only in the term of its offer.
+func TestASuspendedLeaderKeepsItsTermWhileAVoterFetchesItsSnapshot(t *testing.T) {
+	s, m := serving(t, 3, suspending)
+	emptied, suspended := m[0], m[2]
+	s.isolate(m[1])
+	s.change(t, emptied, emptied.node.membership.Suspend([]string{suspended.name}))
+	s.run(2)
+	suspended.disk.packed = suspended.disk.commit - 1
+	s.forget(emptied, &disk{})
+	s.packets, s.hears = nil, nil
+	require.True(t, s.until(200, func() bool { return emptied.transfer != nil }), "%s", s)
+	require.Same(t, suspended, s.leader())
+
+	s.run(10 * quorumTicks)
+	s.on(emptied, func(n *Node) {
+		require.True(t, n.Install(emptied.transfer.offer, snapshot(suspended.disk.entries[:suspended.disk.packed])))
+	})
+	require.True(t, s.serves(200), "%s", s)
+	require.NoError(t, s.violation)
+}
+
+// A run that only the suspended voters and one other have met can be followed by one of an earlier generation.
+// The leader would take that one for the older, and go on counting the other's acknowledgements.
+func TestASuspendedLeaderVouchesForNoRunThatAnActiveVoterHasNotMet(t *testing.T) {
+	s, m := serving(t, 5, suspending)
+	a, b, e, leader, d := m[0], m[1], m[2], m[3], m[4]
+	campaigns := func(from string, sent Message) bool {
+		return sent.raft.GetType() == raftpb.MsgPreVote && from != leader.name
+	}
+	s.change(t, a, a.node.membership.Suspend([]string{leader.name, d.name}))
+	s.step()
+	s.powerCut(a)
+	s.packets = nil
+	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) || changesMembers(sent) }
+	require.True(t, s.until(200, func() bool { return s.leader() == leader && len(leader.node.pending) > 0 }), "%s", s)
+	putBackA, putBackB, putBackE := s.copyOf(a), s.copyOf(b), s.copyOf(e)
+
+	// a restarts without e's knowing. Only a is sent the reinstatement and a verdict.
+	s.blocked = func(from, to string, sent Message) bool {
+		return campaigns(from, sent) || to != a.name && len(sent.raft.GetEntries()) > 0
+	}
+	s.isolate(e)
+	for range 2 {
+		s.powerCut(a)
+		s.run(1)
+	}
+	s.propose(leader)
+	s.run(6)
+
+	// a and b go back, and a's clock is behind. They recover on e's word.
+	s.onlyAmong(a, b, e)
+	for putBackA(); !leader.node.generations[a.name].After(a.node.generations[a.name]); {
+		putBackA()
+	}
+	putBackB()
+	s.packets = nil
+	require.True(t, s.until(10, func() bool { return !a.forgetful && !b.forgetful }), "%s", s)
+
+	// b and e get the verdict. Then their disks go back.
+	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) }
+	s.onlyAmong(b, e, leader)
+	s.run(10)
+	s.onlyAmong(a, b, e)
+	s.packets, s.blocked = nil, nil
+	putBackB()
+	putBackE()
+	require.True(t, s.commits(resumesWithin) || s.violation != nil, "%s", s)
+	require.NoError(t, s.violation)
+}
+
+// The force has ended that suspension, but the membership shows so only once the leader has applied an entry of its own.
+func TestAChangeOfMembersCarriesNoSuspensionPastAForce(t *testing.T) {
+	s, m := withSuspended(t, 3, 1)
+	s.kill(m[1])
+	s.isolate()
+	s.run(100)
+	s.blocked = func(_, _ string, sent Message) bool { return sent.raft.GetType() == raftpb.MsgAppResp }
+	s.force(m[0])
+	require.True(t, s.until(200, func() bool { return s.leader() != nil }), "%s", s)
+	s.on(s.leader(), func(n *Node) {
+		require.True(t, n.membership.Suspends(m[2].name))
+		moved, _ := n.membership.Replica(m[0].name)
+		moved.Addr = "moved:1"
+		_, _ = n.ProposeMembership(n.membership.With(moved))
+	})
+	s.blocked = nil
+	require.True(t, s.commits(resumesWithin), "%s", s)
+	require.False(t, s.membership.Suspends(m[2].name))
+	require.NoError(t, s.violation)
+}
