@@ -42,6 +42,8 @@ Spares used to take the dead replica's vote by removing it for the hours of the 
 A suspended voter cannot stand in. If c is suspended, b dies and c returns, then a and c are a majority and must wait for b or a force. No rule can avoid that: if they could go on,
 a's old disk and b would later look like a ledger that had lost power while c was dead. 0.7.0 served in that case if c had only been cut off.
 
+A start that finds an uncommitted reinstatement waits for every suspended voter, [even one that it does not name](bugs/restart-during-a-reinstatement.md).
+
 A force gives that guard up for the replicas that it leaves out, so they [must return on empty folders](bugs/given-up-replica-beside-an-old-disk.md).
 
 Open challenges still expire when most replicas restart at once. Within the fault model they need not. But the replica that kept running cannot tell that the others committed nothing without it and were then all put back,
@@ -56,7 +58,10 @@ and the end of the epoch is what prevents a second verdict then.
 | No learner should get a vote that raises the quorum beside a dead voter | The test that replaces every replica adds first and removes second, as an operator may | Only a spare waits |
 | The round hears whoever leads | A tester, which was a model, scripted a loss that no seed had found. A suspended leader is not asked, so it kept an earlier run's acknowledgement and committed on it | Nobody helps a suspended voter until it has dropped the same runs |
 | A voter that answers can commit | The same tester restarted one voter while another was still refilling. The suspension could not commit, and bound the leader until that one had caught up | The leader suspends only while the rest keep up |
-| A promotion is harmless beside a suspended voter | A testers' script restarts a voter just as a learner has caught up. The promotion stayed in the leader's log, so the start waited for the dead voter | The leader promotes only while it sees a quorum |
+| A promotion is harmless beside a suspended voter | A testers' script restarts a voter just as a learner has caught up. The promotion stayed in the leader's log, so the start waited for the dead voter | The leader promotes only while a quorum keeps up |
+| A voter that the leader sees can commit a promotion or a reinstatement | A second tester, also a model, let one of them fall between a voter's first answer and the end of its recovery, and the other into a refill. A start then waited for the dead voter | Both wait until a quorum keeps up |
+| A run that recovers later has a later generation | The second tester scripted a loss with two of five suspended. A run recovered on a suspended leader's word, unknown to one active voter. The next, on an old disk and a clock that was behind, took an earlier generation, so that leader never dropped the first | No run recovers on a suspended leader's word |
+| A suspended leader is reinstated within a second, or should step down | The second tester gave it the only whole log, and a voter that needed a snapshot. Each new term voided the snapshot, so the ledger never resumed | It leads while a quorum answers its heartbeats |
 | The index of the last change of members is never stale | The same tester: a leader whose log had lost one suspended nobody | It follows the log |
 
 ## Results

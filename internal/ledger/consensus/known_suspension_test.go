@@ -27,3 +27,17 @@ func TestKnownAReplicaThatAForceGaveUpResumesTheOldHistoryBesideAnOldDisk(t *tes
 	s.run(resumesWithin)
 	knowntest.Fails(t, "given-up-replica-beside-an-old-disk", func(t require.TestingT) { require.True(t, s.leader() == nil) })
 }
+
+func TestKnownARestartDuringOneReinstatementWaitsForTheOtherSuspendedVoter(t *testing.T) {
+	s, m := withSuspended(t, 5, 2)
+	s.kill(m[4])
+	s.isolate()
+	s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && changesMembers(sent) }
+	require.True(t, s.until(50, func() bool { return len(m[0].node.pending) > 0 }))
+	s.kill(m[1])
+	s.run(3 * quorumTicks)
+	s.blocked = nil
+	s.start(m[1])
+	resumed := s.commits(2 * suspendedWithin)
+	knowntest.Fails(t, "restart-during-a-reinstatement", func(t require.TestingT) { require.True(t, resumed) })
+}

@@ -40,7 +40,7 @@ func (n *Node) promote() {
 	if n.ticks%quorumTicks != 0 {
 		return
 	}
-	if len(n.membership.Suspended()) > 0 && !n.seesQuorum() {
+	if len(n.membership.Suspended()) > 0 && !n.quorumKeepsUp() {
 		return // The change would not commit, and would make the next start wait for the suspended voters.
 	}
 	for _, replica := range n.membership.Replicas {

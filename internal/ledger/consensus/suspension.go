@@ -199,6 +199,13 @@ func (n *Node) seesQuorum() bool {
 	return n.makesQuorum(len(slices.DeleteFunc(n.active(), unseen)))
 }
 
+// quorumKeepsUp reports whether this leader could commit a change of members at once. A voter that it merely sees may still be
+// recovering or far behind, and a start that finds the change in a log must wait for the suspended voters too.
+func (n *Node) quorumKeepsUp() bool {
+	lags := func(name string) bool { return !n.sees(name) || !n.keepsUp(name, behindTicks) }
+	return n.makesQuorum(len(slices.DeleteFunc(n.active(), lags)))
+}
+
 // followedByQuorum reports whether enough active voters answer this leader's heartbeats, or may yet.
 // They may be too far behind to commit, and a new term would make them fetch their snapshots again.
 func (n *Node) followedByQuorum() bool {
@@ -226,7 +233,9 @@ func (n *Node) tickSuspension() {
 		n.trial = entry.Position{}
 	case len(back) > 0:
 		n.trial = entry.Position{}
-		_, _ = n.ProposeMembership(n.membership.Reinstate(back)) // tried again on the next tick
+		if n.quorumKeepsUp() {
+			_, _ = n.ProposeMembership(n.membership.Reinstate(back)) // tried again on the next tick
+		}
 	default:
 		n.suspendAfterTrial(gone)
 	}

@@ -143,3 +143,38 @@ func TestAVoterIsNotSuspendedWhileTheRestCannotCommit(t *testing.T) {
 		require.True(t, s.until(40, func() bool { return s.membership.Suspends(m[2].name) }))
 	}
 }
+
+// A voter answers before it has recovered. A change that it found in the leader's log would make it wait for the dead one.
+func TestNoPromotionBesideASuspendedVoterOvertakesARecovery(t *testing.T) {
+	for phase := range quorumTicks {
+		s := newSim(1, 3, 1, suspending)
+		require.True(t, s.serves(200))
+		leader := s.leader()
+		rest := slices.DeleteFunc(slices.Clone(s.machines[:3]), func(m *machine) bool { return m == leader })
+		s.kill(rest[1])
+		s.run(20)
+		s.change(t, leader, leader.node.membership.With(entry.Replica{Name: "d", Learner: true}))
+		require.True(t, s.until(200, func() bool { return leader.node.peer("d").whole }))
+		s.kill(rest[0])
+		s.run(phase)
+		leader.slowness = 4
+		s.start(rest[0])
+		require.True(t, s.commits(resumesWithin), "%d: %s", phase, s)
+	}
+}
+
+// The reinstatement could not commit until the other had caught up, and a restart would meanwhile wait for both suspended voters.
+func TestAVoterIsNotReinstatedWhileTheRestCannotCommit(t *testing.T) {
+	s, m := withSuspended(t, 5, 2)
+	s.kill(m[4])
+	s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && len(sent.raft.GetEntries()) > 0 }
+	s.forget(m[1], &disk{})
+	s.run(20)
+	s.isolate()
+	s.run(20)
+	s.powerCut(m[0])
+	s.blocked = nil
+	require.True(t, s.commits(resumesWithin), "%s", s)
+	require.True(t, s.until(50, func() bool { return !s.membership.Suspends(m[3].name) }))
+	require.NoError(t, s.violation)
+}
