@@ -147,18 +147,12 @@ func TestAVoterIsNotSuspendedWhileTheRestCannotCommit(t *testing.T) {
 // A voter answers before it has recovered. A change that it found in the leader's log would make it wait for the dead one.
 func TestNoPromotionBesideASuspendedVoterOvertakesARecovery(t *testing.T) {
 	for phase := range quorumTicks {
-		s := newSim(1, 3, 1, suspending)
-		require.True(t, s.serves(200))
+		s, voter := withPromotionDue(t)
 		leader := s.leader()
-		rest := slices.DeleteFunc(slices.Clone(s.machines[:3]), func(m *machine) bool { return m == leader })
-		s.kill(rest[1])
-		s.run(20)
-		s.change(t, leader, leader.node.membership.With(entry.Replica{Name: "d", Learner: true}))
-		require.True(t, s.until(200, func() bool { return leader.node.peer("d").whole }))
-		s.kill(rest[0])
+		s.kill(voter)
 		s.run(phase)
 		leader.slowness = 4
-		s.start(rest[0])
+		s.start(voter)
 		require.True(t, s.commits(resumesWithin), "%d: %s", phase, s)
 	}
 }

@@ -353,6 +353,16 @@ func TestAnAnswerCarriesWhatSuspensionsDependOn(t *testing.T) {
 }
 
 func TestAVoterThatRestartsAsALearnerCatchesUpNeedNotHearASuspendedOne(t *testing.T) {
+	s, voter := withPromotionDue(t)
+	s.kill(voter)
+	s.run(3 * quorumTicks)
+	s.start(voter)
+	require.True(t, s.commits(resumesWithin), "%s", s)
+}
+
+// withPromotionDue returns a ledger with a suspended voter and a learner that has just caught up, and its other follower.
+func withPromotionDue(t *testing.T) (*sim, *machine) {
+	t.Helper()
 	s := newSim(1, 3, 1, suspending)
 	require.True(t, s.serves(200))
 	leader := s.leader()
@@ -361,8 +371,5 @@ func TestAVoterThatRestartsAsALearnerCatchesUpNeedNotHearASuspendedOne(t *testin
 	s.run(20)
 	s.change(t, leader, leader.node.membership.With(entry.Replica{Name: "d", Learner: true}))
 	require.True(t, s.until(200, func() bool { return leader.node.peer("d").whole }))
-	s.kill(rest[0])
-	s.run(3 * quorumTicks)
-	s.start(rest[0])
-	require.True(t, s.commits(resumesWithin), "%s", s)
+	return s, rest[0]
 }
