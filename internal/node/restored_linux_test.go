@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
@@ -89,10 +88,10 @@ func TestARestoredLedgerAnswersNoRevocationOfAnotherNodeFromAMinority(t *testing
 		c.restoreOnTheFirst("l1", "l2", "l3")
 		c.stop("c2")
 		_, _, refusal := c.command("coordinators", "remove", "c2", "--force", "--url", c.URLs[0])
-		assert.Contains(t, refusal, "too few replicas have copied")
+		require.Contains(t, refusal, "too few replicas have copied")
 		token := c.must("nodes", "replace", "v5", "--force", "--url", c.URLs[0])
 		_, _, refusal = c.command("join", filepath.Join(t.TempDir(), "v5"), "--token-file", c.file(token), "--url", c.URLs[0])
-		assert.Contains(t, refusal, "most replicas")
+		require.Contains(t, refusal, "most replicas")
 	})
 }
 
