@@ -184,7 +184,7 @@ func sameCatalog(t *testing.T, c *cluster) {
 	kinds := map[string]bool{}
 	for _, entry := range changes.Put {
 		kind, _, _ := strings.Cut(entry.Key, "/")
-		if kind == "ledger" || kind == "ledger-coordinators" { // These are the replicas' own.
+		if kind == "ledger" || kind == "ledger-coordinators" || kind == "searchindex" { // These are the replicas' own.
 			continue
 		}
 		kinds[kind] = true
