@@ -36,6 +36,10 @@ A tester (a model) found that the refusal for `impossible_travel` lasted one che
 | **Date the origin anew, and grow the device's circle** | Chosen. Both places hold until there has been time to travel, and no format changes. |
 
 It costs an honest bettor whose wrong position was borne out by slow timing, and who is CONFIRMED next. They now wait, as a home always did. The same tester found that the console showed a doubted CONFIRMED in green.
+
+That cured only travel from an earlier device. A reader (a model) repeated the last check of random histories: 4,780 of 126,105 refusals for travel still cleared a second later.
+In those, earlier timing allowed a wide CONFIRMED, but not the device inside it. Such a verdict now hands on the old origin, as any refusal does, and no second try passed in 25,036.
+A device that its own timing contradicts is not tested so, or a cheater could state one to hide the proof.
 On 4,000 random verdicts and wants, the four gates gave the same answers.
 
 ## The discs

@@ -29,7 +29,7 @@ func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 			scale = 1
 		}
 		switch {
-		case overrules(previous, &earlier.From):
+		case overrules(previous, from.Device != nil, &earlier.From):
 			// Since DiscsRule it is refused for that travel, and so must a second try be.
 			if earlier.Impossible && previous.Rule >= api.DiscsRule {
 				keepEarlierDevice(&from, withoutFalseDevice(earlier.From))
@@ -120,9 +120,14 @@ func narrows(later, earlier *api.Origin, scale float64) bool {
 }
 
 // overrules reports whether a verdict is CONFIRMED, and earlier timing allows it, so that only a device's word can be against it.
-func overrules(later *api.Claims, earlier *api.Origin) bool {
+// Since DiscsRule that timing must also allow a device that the verdict bears out, or a second try would clear that travel.
+func overrules(later *api.Claims, deviceBorneOut bool, earlier *api.Origin) bool {
 	timed := &api.Origin{IssuedAt: earlier.IssuedAt, Within: earlier.Within}
-	return later.Outcome == api.Confirmed && !TravelOf(timed, &api.Finding{Within: later.Within}, later.IssuedAt).Impossible
+	found := &api.Finding{Within: later.Within}
+	if deviceBorneOut && later.Rule >= api.DiscsRule {
+		found.Device = later.Device
+	}
+	return later.Outcome == api.Confirmed && !TravelOf(timed, found, later.IssuedAt).Impossible
 }
 
 // TravelOf compares each place that an origin has with each that a finding has, and gives the pair that takes the greatest

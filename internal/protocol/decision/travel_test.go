@@ -79,6 +79,20 @@ func TestASecondConfirmedClearsNoTravelSinceTheFifthRule(t *testing.T) {
 		byRule5(says(0, newark, 5), proves(7000, denver), says(7001, newark, 5), says(7002, newark, 5)), "the proof still rules out the earlier place")
 	assert.Equal(t, []api.Doubt{"", doubted, doubted}, byRule5(proves(0, newark), proves(1, denver), proves(2, denver)))
 
+	// Here earlier timing allows the wide circle, and rules out only the device in it.
+	noDevice := proves(0, denver)
+	noDevice.Device = nil
+	wide := func(at int64, kmNorth float64) step {
+		s := north(at, kmNorth, 0.02)
+		s.Outcome, s.Within = api.Confirmed, &api.Circle{Centre: denver, RadiusKm: 200}
+		return s
+	}
+	assert.Equal(t, []api.Doubt{doubted, doubted, ""}, byRule5(noDevice, wide(1, 150), wide(2, 150), wide(400, 150))[1:], "against earlier timing")
+	assert.Equal(t, []api.Doubt{doubted, ""}, byRule5(noDevice, wide(1, 150), wide(2, 0))[1:], "the refused position is no origin")
+	abroad := proves(1, denver)
+	abroad.Device.Position = api.Point{Lat: 48.86, Lon: 2.35}
+	assert.Equal(t, []api.Doubt{"", doubted, doubted}, byRule5(says(0, newark, 5), abroad, says(2, newark, 5)), "a false device hides no proof")
+
 	wrongFix := proves(1, denver)
 	wrongFix.Device.Position, wrongFix.Device.KmInside = newark, -2500
 	assert.Equal(t, []api.Doubt{"", doubted, ""}, byRule5(says(0, denver, 5), wrongFix, proves(2, denver)), "a position that timing contradicts")
