@@ -268,6 +268,9 @@ func (c *Client) gaveUp(ctx context.Context) error {
 		if s.refounded {
 			return fmt.Errorf("%s has founded a new, empty ledger; restore a backup: %w", addr, ctx.Err())
 		}
+		if s.announcement != nil && len(s.announcement.Lacks) > 0 { // Its leader can give up before it has refused a request.
+			return fmt.Errorf("%w: %w", errLacksCommitted, ctx.Err())
+		}
 		if err := s.link.Err(); errors.As(err, new(rpc.OtherVersionError)) {
 			return fmt.Errorf("%w: %w", err, ctx.Err())
 		}

@@ -228,3 +228,21 @@ func TestAReplicaThatReturnsMakesAMajorityBesideAFullDisk(t *testing.T) {
 		})
 	}
 }
+
+// A follower can also take no entry and not say why, as in the moment before it finds that its disk is full.
+func TestAStalledSaveHoldsUpNoRead(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.Client()
+		saved := save(t, c, proposal(c, "north", "ann"))
+		time.Sleep(100 * time.Millisecond) // for the last follower
+		for _, n := range cluster.Followers() {
+			slowSyncs(n, 10*time.Second)
+		}
+		_, err := c.Save(within(t, 1500*time.Millisecond), proposal(c, "north", "bob"))
+		require.Error(t, err)
+		head, err := c.Head(within(t, 5*time.Second), "north")
+		require.NoError(t, err)
+		require.Equal(t, saved.Seq, head.Seq)
+	})
+}

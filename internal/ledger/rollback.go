@@ -200,12 +200,14 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 // keptKinds are the requests whose replies wait here until their mark is on disk. Verdicts wait where they are decoded.
 var keptKinds = []rpc.Kind{rpc.KindTxn, rpc.KindHead, rpc.KindProve, rpc.KindAddMember, rpc.KindRemoveMember, rpc.KindRaiseVersion}
 
+var errLacksCommitted = fmt.Errorf("%w, and lacks entries that were committed: bring back the newer disks, or take a backup and restore it", rpc.ErrRolledBack)
+
 // refuse says what to do about a ledger that lacks a mark.
 func (m *memory) refuse() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.refusal == nil {
-		m.refusal = fmt.Errorf("%w, and lacks entries that were committed: bring back the newer disks, or take a backup and restore it", rpc.ErrRolledBack)
+		m.refusal = errLacksCommitted
 		slog.Error("refusing the ledger", "error", m.refusal)
 	}
 }

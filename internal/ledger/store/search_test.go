@@ -45,6 +45,11 @@ type wager struct {
 
 func newIndexed(t *testing.T) *indexed {
 	t.Helper()
+	return newIndexedAt(t, version.Newest)
+}
+
+func newIndexedAt(t *testing.T, active version.Cluster) *indexed {
+	t.Helper()
 	l := &indexed{archive: newWatched()}
 	l.archive.Versioned = true
 	check := recordtest.NewColorado(t).Check(geo.Point{Lat: 39, Lon: -105})
@@ -52,7 +57,7 @@ func newIndexed(t *testing.T) *indexed {
 	l.record = *check.Record
 	l.fixture = &fixture{t: t, Store: mustOpenSmall(t, vfs.NewMem(), l.archive)}
 	t.Cleanup(func() { l.Close() })
-	l.commit(entry.Raise{To: version.Newest}.Command(1000))
+	l.commit(entry.Raise{To: active}.Command(1000))
 	return l
 }
 
@@ -305,14 +310,16 @@ func TestAWriterOfTheBucketCannotHideAVerdictFromASearch(t *testing.T) {
 
 func TestASearchReportsAVerdictThatWasMadeToLookRedacted(t *testing.T) {
 	t.Parallel()
-	l := newIndexed(t)
-	l.fill(leastIndexed)
-	require.NoError(t, l.settle())
-	forged := []entry.Removal{{Tenant: "north", Subject: entry.SubjectHash("north", "bettor 4."), UpTo: 99}}
-	require.NoError(t, l.packs.PurgeStray(t.Context(), l.Snapshot().Packs[4], pack.Purge{Removals: pack.NewRemovals(forged), Due: forged}))
-	for _, q := range []entry.Query{{Subject: "bettor 4."}, {Context: "wager 4."}} {
-		_, err := l.find(l.Read, q)
-		require.ErrorIs(t, err, pack.ErrAltered)
+	for _, active := range []version.Cluster{version.Floor, version.Newest} { // Only the index can tell of the earlier packs.
+		l := newIndexedAt(t, active)
+		l.fill(leastIndexed)
+		require.NoError(t, l.settle())
+		forged := []entry.Removal{{Tenant: "north", Subject: entry.SubjectHash("north", "bettor 4."), UpTo: 99}}
+		require.NoError(t, l.packs.PurgeStray(t.Context(), l.Snapshot().Packs[4], pack.Purge{Removals: pack.NewRemovals(forged), Due: forged}))
+		for _, q := range []entry.Query{{Subject: "bettor 4."}, {Context: "wager 4."}} {
+			_, err := l.find(l.Read, q)
+			require.ErrorIs(t, err, pack.ErrAltered)
+		}
 	}
 }
 
