@@ -46,7 +46,8 @@ func (n notes) warningPath() string { return filepath.Join(string(n), "regionche
 // cleanPath is in a folder of its own, which can be mounted in a container.
 func (n notes) cleanPath() (string, error) {
 	var namespace unix.Stat_t
-	if err := unix.Stat("/proc/self/ns/net", &namespace); err != nil {
+	// A namespace belongs to a thread, and /proc/self is the first thread's.
+	if err := unix.Stat("/proc/thread-self/ns/net", &namespace); err != nil {
 		return "", fmt.Errorf("name this network namespace: %w", err)
 	}
 	return filepath.Join(string(n), "regioncheck-host", fmt.Sprint("clean-", namespace.Ino)), nil
