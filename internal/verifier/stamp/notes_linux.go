@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -43,14 +44,20 @@ func currentMoment() (moment, error) {
 
 func (n notes) warningPath() string { return filepath.Join(string(n), "regioncheck-packet-joiner") }
 
+// networkNamespace names the one in which this process opens its sockets. It is read once, since a thread can later enter another.
+var networkNamespace = sync.OnceValues(func() (uint64, error) {
+	var namespace unix.Stat_t
+	err := unix.Stat("/proc/self/ns/net", &namespace)
+	return namespace.Ino, err
+})
+
 // cleanPath is in a folder of its own, which can be mounted in a container.
 func (n notes) cleanPath() (string, error) {
-	var namespace unix.Stat_t
-	// A namespace belongs to a thread, and /proc/self is the first thread's.
-	if err := unix.Stat("/proc/thread-self/ns/net", &namespace); err != nil {
+	namespace, err := networkNamespace()
+	if err != nil {
 		return "", fmt.Errorf("name this network namespace: %w", err)
 	}
-	return filepath.Join(string(n), "regioncheck-host", fmt.Sprint("clean-", namespace.Ino)), nil
+	return filepath.Join(string(n), "regioncheck-host", fmt.Sprint("clean-", namespace)), nil
 }
 
 func (n notes) warns() bool {
