@@ -56,7 +56,7 @@ func (r *Roster) Learn(ctx context.Context, addrs []string) {
 // catchUp is for the end of a grace period. If a verifier went unheard in it, only the other coordinators can tell whether
 // it was cut off. catchUp reports whether they have been asked, and their findings taken. The caller holds r.mu.
 func (r *Roster) catchUp(now time.Duration) bool {
-	missed := slices.DeleteFunc(slices.Clone(r.members), func(m *Member) bool { return !m.view.Load().missed })
+	missed := r.missed()
 	if len(missed) == 0 {
 		return true
 	}
@@ -77,6 +77,21 @@ func (r *Roster) catchUp(now time.Duration) bool {
 		m.gap = gap{}
 	}
 	return true
+}
+
+// askEarly has a start wait for silent coordinators and for silent verifiers at the same time, as a lost zone leaves both.
+// It puts the question that catchUp would put now if no verifier were silent. One that comes later has it put again.
+// The caller holds r.mu.
+func (r *Roster) askEarly(now time.Duration) {
+	if r.wasReady || r.ask != nil || !r.call.answered || now-r.call.lastAnswer < beat.Interval {
+		return
+	}
+	r.ask = r.askAbout(r.missed(), now)
+}
+
+// missed returns the verifiers that catchUp has yet to ask about. The caller holds r.mu.
+func (r *Roster) missed() []*Member {
+	return slices.DeleteFunc(slices.Clone(r.members), func(m *Member) bool { return !m.view.Load().missed })
 }
 
 // An ask is one question to all coordinators. It outlives a grace period, or short stalls would restart it for ever.

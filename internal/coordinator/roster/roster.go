@@ -195,6 +195,7 @@ func (r *Roster) watch() {
 	r.lastTick = now
 	r.compareClocks(now)
 	r.writeNotes(now)
+	r.askEarly(now)
 	over := r.call == nil || r.gracePeriodOver(now) && r.catchUp(now)
 	if over && !r.hasListened {
 		r.hasListened = true

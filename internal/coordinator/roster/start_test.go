@@ -1,0 +1,68 @@
+package roster
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/sockets"
+	"regioncheck/internal/coordinator/witness"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
+	"regioncheck/internal/protocol/beat"
+)
+
+// silentPeer takes connections and never answers. It tells when each came.
+func silentPeer(t *testing.T) (addr string, asked chan time.Time) {
+	t.Helper()
+	l, err := sockets.Default.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = l.Close() })
+	asked = make(chan time.Time, 100)
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			asked <- time.Now()
+			context.AfterFunc(t.Context(), func() { _ = conn.Close() })
+		}
+	}()
+	return l.Addr().String(), asked
+}
+
+func TestAStartWaitsForASilentCoordinatorAndASilentVerifierAtOnce(t *testing.T) {
+	for name, late := range map[string]time.Duration{"the rest come together": 0, "one comes late": 700 * time.Millisecond} {
+		simtest.Run(t, name, func(t *testing.T) {
+			authority := identitytest.New(t)
+			peer, asked := silentPeer(t)
+			r := coldRig(t, 5)
+			r.become(authority.Issue(identity.Coordinator, "c1"), &marks{})
+			r.SetCoordinators([]string{peer})
+			step := func() {
+				time.Sleep(tick)
+				r.run(tick)
+			}
+			r.fleet[3].silent, r.fleet[4].silent = true, true
+			for range late / tick {
+				step()
+			}
+			r.fleet[3].silent = false
+			for !r.fleet[3].view.Load().present {
+				step()
+			}
+			lastCame := time.Now()
+			for !r.Ready() {
+				step()
+			}
+			require.Less(t, time.Since(lastCame), gracePeriodQuiet+2*beat.Interval)
+
+			var lastAsked time.Time
+			for len(asked) > 0 {
+				lastAsked = <-asked
+			}
+			require.False(t, lastAsked.Before(lastCame), "the question covers every verifier that came")
+			require.GreaterOrEqual(t, time.Since(lastAsked), witness.AskLimit-time.Millisecond, "the peer has its whole time, less the network's")
+		})
+	}
+}
