@@ -24,6 +24,8 @@ type absences struct {
 	// ended counts those that are over, and vouched is how many of them the client has since been told others' marks for.
 	ended, vouched int
 	news           chan struct{} // nil unless they are guarded
+	// abandon ends the learning that is under way. That cannot vouch for an absence which ends later, and would only delay the next.
+	abandon context.CancelFunc
 	// trusted is the ledger's time as it was last heard outside an absence.
 	trusted leaderTime
 }
@@ -31,6 +33,7 @@ type absences struct {
 func (a *absences) hearLeader(now time.Time, heard leaderTime) {
 	if a.news != nil && a.underWay(now) {
 		a.ended++
+		a.abandon()
 		select {
 		case a.news <- struct{}{}:
 		default:
@@ -60,6 +63,7 @@ func (c *Client) GuardAbsences(ctx context.Context, learn func(context.Context))
 	a, news := &c.absences, make(chan struct{}, 1)
 	c.mu.Lock()
 	a.ledAt, a.news = time.Now(), news
+	a.abandon = func() {}
 	c.mu.Unlock()
 	go func() {
 		for {
@@ -68,10 +72,11 @@ func (c *Client) GuardAbsences(ctx context.Context, learn func(context.Context))
 			case <-ctx.Done():
 				return
 			}
+			learning, enough := context.WithCancel(ctx)
 			c.mu.Lock()
 			ended, trusted := a.ended, a.trusted
+			a.abandon = enough
 			c.mu.Unlock()
-			learning, enough := context.WithCancel(ctx)
 			go func() {
 				if c.awaitUnbrokenTime(learning, trusted) {
 					enough()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -57,6 +58,34 @@ func TestAClientThatHearsNoLeaderIsAbsent(t *testing.T) {
 	followers[1].Thaw()
 	close(learnt)
 	save(t, c, proposal(c, "north", "ann"))
+}
+
+func TestASecondAbsenceDoesNotWaitForTheFirstOnesWitnesses(t *testing.T) {
+	simtest.Test(t, testASecondAbsenceDoesNotWaitForTheFirstOnesWitnesses)
+}
+
+func testASecondAbsenceDoesNotWaitForTheFirstOnesWitnesses(t *testing.T) {
+	const witnessesTake = 2500 * time.Millisecond
+	cluster := ledgertest.Start(t, 1)
+	c, began := cluster.NewClient(identity.Coordinator), make(chan time.Time, 10)
+	save(t, c, proposal(c, "north", "ann"))
+	c.GuardAbsences(t.Context(), func(ctx context.Context) {
+		began <- time.Now()
+		_ = sleep.For(ctx, witnessesTake)
+	})
+	absence := func() (asked time.Time) {
+		cluster.Nodes[0].Freeze()
+		time.Sleep(1200 * time.Millisecond)
+		cluster.Nodes[0].Thaw()
+		return <-began
+	}
+	first := absence()
+	second := absence()
+	require.Less(t, second.Sub(first), witnessesTake)
+
+	_, err := c.Head(patient(t), "north")
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(second), witnessesTake, "the question that was cut short vouches for nothing")
 }
 
 func TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning(t *testing.T) {
