@@ -169,6 +169,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Signing the archive's list](signed-archive-list.md)
 - [A restart beside a dead replica](restart-beside-a-dead-replica.md)
 - [Suspending a silent voter](suspended-voters.md)
+- [Resuming beside a lost zone](resuming.md)
 - [A roll call that waits only for light](roll-call-datagrams.md)
 - [Syncing the note beside the log](syncs-together.md)
 - [Stalled routes, slow disks and a lost data centre](slow-parts.md)
