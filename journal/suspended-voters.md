@@ -74,8 +74,7 @@ and the end of the epoch is what prevents a second verdict then.
 | One of five verifiers | 3 | 2.3 to 2.8 s, once 4.1 s | 3.8 to 4.0 s |
 | One of five verifiers | 5 | 2.1 s | 3.8 s |
 
-So the aim of 3 s after a power cut is missed when a verifier is dead too. The replicas have a leader after 0.35 s. The rest is three waits in turn, of a second each: a replica's for coordinators' marks, the verifiers' before they dial
-again, and the coordinator's for a verifier that it expects. They guard against rollbacks and voided reports, and were left alone.
+So the aim of 3 s after a power cut was missed when a verifier was dead too. [A later entry](resuming.md) traces the waits, removes one, and supersedes these times.
 
 `bad-night --scale 0.05` paused for 0.67 and 0.59 s at its two restarts beside a lost zone, and kept every promise.
 
@@ -85,5 +84,5 @@ None lost an entry. Three seeds of the zone simulation with five replicas miss a
 | Seed | Misses | Cause |
 |---|---|---|
 | 4477 | Service in 3 s after a power cut | The replicas leapt to different terms. Each leap counts as a failed election and doubles the wait, and two candidates then split the vote twice |
-| 8200 | The same | Not traced |
-| 5621 | A suspension in 5 s | The disks hung while idle, and had no write to fail for 0.6 s |
+| 8200 | The same | [The same](bugs/split-vote-after-a-leap.md), with one split vote |
+| 5621 | A suspension in 5 s | The disks [hung while idle](bugs/idle-hung-disk-suspended-late.md), and had no write to fail for 0.6 s |
