@@ -39,6 +39,8 @@ func TestAStartWaitsForASilentCoordinatorAndASilentVerifierAtOnce(t *testing.T) 
 			r := coldRig(t, 5)
 			r.become(authority.Issue(identity.Coordinator, "c1"), &marks{})
 			r.SetCoordinators([]string{peer})
+			born := time.Now().Add(-r.clock)
+			r.now = func() time.Duration { return time.Since(born) } // Questions read it in goroutines of their own.
 			step := func() {
 				time.Sleep(tick)
 				r.run(tick)
