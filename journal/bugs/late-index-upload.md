@@ -32,5 +32,6 @@ A deleted segment leaves a tombstone in the bucket until such a wait has ended, 
   Unlike a segment's id, a pack's name can be used again. So its slices stay if the snapshot wants it or it has a head.
 - A small pack's first put lands after a purge has found no object. The pack's next upload replaces it, and a bucket with versions keeps the erased verdict for good.
   The last listing now also visits each pack that is not yet archived or has more than one version.
+  Its first form excused a locked version whenever any later erasure waited for a lock, and so said "purged" too soon. A second reader (a model) showed that. It now excuses only a version that is clean of the listed removals.
 
 **Tests.** `TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt`, `TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged`, `TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts` and `TestAnErasureIsNotPurgedBeforeItsLastListing`. The rest are in `internal/ledger/store/purge_late_test.go`.

@@ -49,22 +49,30 @@ func (p *Purger) PurgeLatePacks(ctx context.Context, after, upTo uint64) error {
 	for i := range snap.Packs {
 		// If a pack's first put has landed late, it is the current version, or the pack's upload has made it an earlier one.
 		if info, archived := &snap.Packs[i], i < snap.Archived; !archived || replaced[info.Sum] {
-			visits = append(visits, visit{info, func(ctx context.Context, j job) error { return j.purgeLate(ctx, info, archived, after) }})
+			visits = append(visits, visit{info, func(ctx context.Context, j job) error { return unlessLost(j.purgeObject(ctx, info, archived, after)) }})
 		}
 	}
 	return parallel.Try(packsAtOnce, visits, func(_ int, v *visit) error {
 		err := p.onPack(ctx, v.info, v.work)
-		if holdsUpOnlyItself(err) && p.Purged() < max(upTo, p.Partly().Rev) { // A pass has yet to finish, and names the tenants that wait.
+		switch purged := p.Purged(); {
+		case err == nil || !holdsUpOnlyItself(err):
+			return err
+		case purged < upTo: // A pass has yet to finish, and names the tenants that wait.
 			return nil
+		case purged < p.Partly().Rev: // The lock may hold up only a later removal, whose passes will not look for these.
+			return p.onPack(ctx, v.info, func(ctx context.Context, j job) error {
+				return unlessLost(j.packs.PurgeEarlier(ctx, v.info, j.between(after, upTo)))
+			})
+		default:
+			return err
 		}
-		return err
 	})
 }
 
-// purgeLate leaves a lost pack to the passes, which know from the search index whom it holds up.
-func (j job) purgeLate(ctx context.Context, info *pack.Info, archived bool, after uint64) error {
-	if err := j.purgeObject(ctx, info, archived, after); !pack.Lost(err) {
-		return err
+// unlessLost leaves a lost pack to the passes, which know from the search index whom it holds up.
+func unlessLost(err error) error {
+	if pack.Lost(err) {
+		return nil
 	}
-	return nil
+	return err
 }

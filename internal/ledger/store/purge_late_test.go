@@ -149,3 +149,40 @@ func TestAFirstPutThatLandsAfterAnErasureIsPurgedThoughTheReplicaRestarts(t *tes
 		})
 	}
 }
+
+func TestALockedFirstPutHoldsUpItsListingThoughALaterErasureWaitsForALockToo(t *testing.T) {
+	for name, landed := range map[string]bool{"it has landed": true, "nothing has landed": false} {
+		t.Run(name, func(t *testing.T) {
+			l := newIndexed(t)
+			l.fill(2)
+			l.commit(saves(l.Applied().TimeMs + 10))
+			l.pack(t)
+			info := l.Snapshot().Packs[0]
+			sent, err := disklog.ReadFile(l.opts.FS, l.packs.Path(&info))
+			require.NoError(t, err)
+			erase := func(subject string) {
+				l.remove(subject, len(l.wagers))
+				l.commit(saves(l.Applied().TimeMs + 10))
+				l.pack(t)
+				require.NoError(t, l.Tidy(t.Context()))
+			}
+			erase("guest 0.")
+			purger := l.NewPurger(new(sync.Mutex), in(founding))
+			require.NoError(t, purger.Purge(t.Context()))
+			first := purger.Purged()
+			if landed {
+				l.land(map[string]any{info.Name(): sent})
+			}
+			l.archive.Locked.Store(true)
+			archiveAll(t, purger)
+			erase("guest 1.")
+			require.ErrorIs(t, purger.Purge(t.Context()), pack.ErrKept)
+			require.Greater(t, purger.Partly().Rev, first)
+
+			err = purger.PurgeLatePacks(t.Context(), 0, first)
+			held := packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("guest 0."))
+			require.Equal(t, landed, len(held) > 0)
+			require.Equal(t, landed, err != nil, err)
+		})
+	}
+}
