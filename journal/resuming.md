@@ -31,6 +31,8 @@ After one replica's restart, the coordinator has had an absence. It asks for wit
 **A start asks its peers while it waits for silent verifiers.** It asks 100 ms after the latest verifier has answered, and again if another comes. Each verifier and each peer still has its whole second,
 and the question still follows every gap that it is about. It is the one that was always put when no verifier was dead. A peer that comes into reach only in the second after that is no longer heard, as it never was with a whole fleet.
 This gains 0.9 to 1.1 s by itself.
+Its first form noted a peer that had let an early question time out, so with verifiers that came at 0.7 and 1.4 s the last question waited only 100 ms. A second reader (a model) showed that.
+An early question that has been put again now notes nothing. Fake time had hidden it, since a question that ended exactly at its deadline did not count as timed out.
 
 **A second absence cuts short the question about the first.** That question could not end the hold, which needs one that began after the last absence. So two absences in a row cost up to 4 s, and now cost 2 s from the end of the second.
 This was found by reading, and shown in fake time. It would explain the one restart that took 4.1 s, but no later run on real processes repeated that, so none shows a gain.

@@ -83,10 +83,11 @@ func (r *Roster) catchUp(now time.Duration) bool {
 // It puts the question that catchUp would put now if no verifier were silent. One that comes later has it put again.
 // The caller holds r.mu.
 func (r *Roster) askEarly(now time.Duration) {
-	if r.wasReady || r.ask != nil || !r.call.answered || now-r.call.lastAnswer < beat.Interval {
+	if r.wasReady || r.ask != nil || !r.call.answered || now-r.call.lastAnswer < beat.Interval || r.gracePeriodOver(now) {
 		return
 	}
 	r.ask = r.askAbout(r.missed(), now)
+	r.ask.early = true
 }
 
 // missed returns the verifiers that catchUp has yet to ask about. The caller holds r.mu.
@@ -100,6 +101,8 @@ type ask struct {
 	awaited map[string]time.Duration // until when, by address
 	vouched map[*Member]bool         // another coordinator's findings cover its gap
 	doubted map[*Member]bool         // another coordinator has been running, and has not heard it
+	// early is set by askEarly. If such a question is put again, its timeouts must not shorten the wait for the next.
+	early bool
 }
 
 // askAbout asks the coordinators, and takes each one's findings when they come, even if it is no longer awaited.
@@ -124,7 +127,9 @@ func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
 				}
 			}
 			if timedOut {
-				r.timedOut[addr] = r.now()
+				if !a.early || r.ask == a {
+					r.timedOut[addr] = r.now()
+				}
 				return
 			}
 			delete(r.timedOut, addr)

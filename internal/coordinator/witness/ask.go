@@ -28,7 +28,7 @@ func (b *Book) AskAll(ctx context.Context, addrs []string) {
 func (b *Book) Ask(ctx context.Context, addr string) (hearing beat.Hearing, noted, timedOut bool) {
 	deadline := time.Now().Add(AskLimit)
 	hearing, noted, _ = b.ask(ctx, addr)
-	return hearing, noted, time.Now().After(deadline)
+	return hearing, noted, !time.Now().Before(deadline)
 }
 
 // ask also reports whether that coordinator is a witness. One that is absent is none.
