@@ -81,6 +81,9 @@ Commit 8cff8e7d has the old script and the old runner of planted bugs.
 By 0.7.0 a whole run took 1,601 to 1,723 s on 32 cores, and two of eight submissions had been refused for a test that failed by chance. The aim was 1,200 s.
 No table of those runs was kept. A run now leaves its table in `dist/ci/times.txt`, with the cores that each step kept busy, and `promises.log` ends with each scenario's time.
 
+The first whole run was at 8c5cbc69, with an empty build cache and beside other work that kept the load above 100. It took 1,860 s, of which `race` took 1,578, `promises` 1,020, `sdk` 625, `planted` 417 and `test` 411.
+The longest scenarios were `upgrade` (430 s), `mixed` (276) and `clocks` (246). It found three faults that their authors' own runs had not: two planted bugs had lost their tests, `archive` had not followed the new restore, and `stamps` failed every other run.
+
 ### The order
 
 The options were weighed in a model of `steps.sh`, and **not in whole runs**. Its times are those above, raised by guess for the tests added since, and each is drawn 400 times between 0.75 and 1.3 times that.

@@ -5,3 +5,7 @@
   A coordinator that has served the forced history refuses them, and so does one that has heard a witness of it.
 - **Why nothing could tell:** a and b are in exactly the state of a ledger that lost power while c was dead, and that ledger must go on without c.
 - **Test:** `TestKnownAReplicaThatAForceGaveUpResumesTheOldHistoryBesideAnOldDisk`.
+
+**After a restore it takes no old disk.** Another tester (a model) showed that on real processes, three times of three. l1 is cut off and suspended, l2 and l3 lose power, and l1 is restored. l2 and l3 then start on their own disks,
+with a coordinator and half of the verifiers that have heard nothing of the restore. They serve, and the verdicts that they return are lost when the cut heals. In 0.7.0 they waited for l1, so this is a cost of suspensions.
+The runbook says to keep such machines off. The test is `TestKnownTheReplicasThatARestoreGaveUpDoNotResumeOnTheirOwnDisks`.
