@@ -122,24 +122,34 @@ func TestATombstoneCostsNoSliceOfAPackThatIsWantedAgain(t *testing.T) {
 	}
 }
 
+// firstPut makes a pack, and returns what its upload would send.
+func (l *indexed) firstPut() map[string]any {
+	l.commit(saves(l.Applied().TimeMs + 10))
+	l.pack(l.t)
+	info := l.Snapshot().Packs[0]
+	sent, err := disklog.ReadFile(l.opts.FS, l.packs.Path(&info))
+	require.NoError(l.t, err)
+	return map[string]any{info.Name(): sent}
+}
+
+func (l *indexed) eraseAndTidy(subject string) {
+	l.remove(subject, len(l.wagers))
+	l.commit(saves(l.Applied().TimeMs + 10))
+	l.pack(l.t)
+	require.NoError(l.t, l.Tidy(l.t.Context()))
+}
+
 func TestAFirstPutThatLandsAfterAnErasureIsPurgedThoughTheReplicaRestarts(t *testing.T) {
 	for name, archivedSince := range map[string]bool{"still on disk": false, "archived since": true} {
 		t.Run(name, func(t *testing.T) {
 			l := newIndexed(t)
 			l.fill(1)
-			l.commit(saves(l.Applied().TimeMs + 10))
-			l.pack(t)
-			info := l.Snapshot().Packs[0]
-			sent, err := disklog.ReadFile(l.opts.FS, l.packs.Path(&info))
-			require.NoError(t, err)
-			l.remove("guest 0.", len(l.wagers))
-			l.commit(saves(l.Applied().TimeMs + 10))
-			l.pack(t)
-			require.NoError(t, l.Tidy(t.Context()))
+			late := l.firstPut()
+			l.eraseAndTidy("guest 0.")
 			purger := l.NewPurger(new(sync.Mutex), in(founding))
 			require.NoError(t, purger.Purge(t.Context()))
 			require.Zero(t, purger.Pending())
-			l.land(map[string]any{info.Name(): sent})
+			l.land(late)
 			if archivedSince {
 				archiveAll(t, purger)
 			}
@@ -155,31 +165,21 @@ func TestALockedFirstPutHoldsUpItsListingThoughALaterErasureWaitsForALockToo(t *
 		t.Run(name, func(t *testing.T) {
 			l := newIndexed(t)
 			l.fill(2)
-			l.commit(saves(l.Applied().TimeMs + 10))
-			l.pack(t)
-			info := l.Snapshot().Packs[0]
-			sent, err := disklog.ReadFile(l.opts.FS, l.packs.Path(&info))
-			require.NoError(t, err)
-			erase := func(subject string) {
-				l.remove(subject, len(l.wagers))
-				l.commit(saves(l.Applied().TimeMs + 10))
-				l.pack(t)
-				require.NoError(t, l.Tidy(t.Context()))
-			}
-			erase("guest 0.")
+			late := l.firstPut()
+			l.eraseAndTidy("guest 0.")
 			purger := l.NewPurger(new(sync.Mutex), in(founding))
 			require.NoError(t, purger.Purge(t.Context()))
 			first := purger.Purged()
 			if landed {
-				l.land(map[string]any{info.Name(): sent})
+				l.land(late)
 			}
 			l.archive.Locked.Store(true)
 			archiveAll(t, purger)
-			erase("guest 1.")
+			l.eraseAndTidy("guest 1.")
 			require.ErrorIs(t, purger.Purge(t.Context()), pack.ErrKept)
 			require.Greater(t, purger.Partly().Rev, first)
 
-			err = purger.PurgeLatePacks(t.Context(), 0, first)
+			err := purger.PurgeLatePacks(t.Context(), 0, first)
 			held := packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("guest 0."))
 			require.Equal(t, landed, len(held) > 0)
 			require.Equal(t, landed, err != nil, err)
