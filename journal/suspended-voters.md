@@ -61,8 +61,35 @@ and the end of the epoch is what prevents a second verdict then.
 | A promotion is harmless beside a suspended voter | A testers' script restarts a voter just as a learner has caught up. The promotion stayed in the leader's log, so the start waited for the dead voter | The leader promotes only while a quorum keeps up |
 | A voter that the leader sees can commit a promotion or a reinstatement | A second tester, also a model, let one of them fall between a voter's first answer and the end of its recovery, and the other into a refill. A start then waited for the dead voter | Both wait until a quorum keeps up |
 | A run that recovers later has a later generation | The second tester scripted a loss with two of five suspended. A run recovered on a suspended leader's word, unknown to one active voter. The next, on an old disk and a clock that was behind, took an earlier generation, so that leader never dropped the first | No run recovers on a suspended leader's word |
+| A start can see in its view whether the leader is suspended | A third tester, also a model, scripted the same loss with the suspension in the leader's log, and committed only after the first run had recovered | The leader's answer says whether it is suspended |
 | A suspended leader is reinstated within a second, or should step down | The second tester gave it the only whole log, and a voter that needed a snapshot. Each new term voided the snapshot, so the ledger never resumed | It leads while a quorum answers its heartbeats |
 | The index of the last change of members is never stale | The same tester: a leader whose log had lost one suspended nobody | It follows the log |
+
+## Three losses, one cause
+
+This is the third tester's argument. It has not been built or model-checked.
+
+Recovery is safe because a round hears the leader, which then drops the earlier run's acknowledgements, or else learns of a term that ends that leader.
+**A suspended leader can commit though no round has heard it.** That is the cause of all three losses, and no fix has removed it. Each only helps the news of a restart to reach that leader
+second hand, as a later generation. So safety now rests on a chain: every active voter has met every run that the leader counts, one of them remembers it, the next run therefore outbids it,
+and nobody acknowledges until the leader has heard so. The second and third losses were the same broken link. The tester found no other, but that link still takes a different argument
+for each way in which a run can recover. No random seed found any of the three, so more seeds say little about a fourth.
+
+| A stricter rule | Does it end the family? |
+|---|---|
+| A suspended leader commits only its own reinstatement | No. That entry can itself commit on a forgotten acknowledgement. The leader then counts itself, while a start that saw no reinstatement does without it |
+| It drops an acknowledgement after some time | No. A pause outlasts any time |
+| It drops a peer's acknowledgements on hearing of any other run, earlier or later | It mends the second and third, but the news still has to come second hand |
+| **It takes no proposal until its reinstatement is applied, and commits only after a recount** | Yes, by the argument below. It costs a round trip, once in such a term |
+| A suspended voter never leads | Yes: every leader that can commit is then heard. But it may have the only whole log, so an active voter would have to fetch a log from a replica that does not lead |
+
+The recount is the one that elections already have. Once a quorum has acknowledged, the leader asks each of them again with a fresh nonce, and commits only if the same runs answer.
+At the moment that it asked, all of those runs were alive and held the entry. So a later run of any of them asks after that moment, and hears one that forgot nothing.
+That answer covers the entry, and shows the reinstatement if there is one, so the round waits for the leader as well. A voter outside that quorum has acknowledged nothing later,
+since the leader has appended nothing later. No step needs a clock, or an order among runs.
+
+**The next round of work should build the recount,** then delete `mayCountEarlierRun` and the exception in `closeRound`, and keep the three scripted tests.
+The random faults should also learn to elect a suspended voter and put disks back under it, and should find all three losses with the guards off.
 
 ## Results
 

@@ -199,13 +199,12 @@ func (n *Node) closeRound() {
 	}
 	var trusted int
 	var leader standing
-	var leaderName string
 	for name, a := range r.answers {
 		if a.settled && slices.Contains(voters, name) {
 			trusted++
 		}
 		if a.leader && a.term > leader.term {
-			leader, leaderName = a, name
+			leader = a
 		}
 	}
 	term, best := n.tally(n.logHolders())
@@ -221,10 +220,11 @@ func (n *Node) closeRound() {
 	case n.askedTooEarly():
 		n.beginRound()
 		n.tellAll(Message{kind: kindAsk, nonce: r.nonce})
-	case leader.leader && leader.term == term && trusted >= n.known.Quorum() && !n.known.Suspends(leaderName):
+	case leader.leader && leader.term == term && trusted >= n.known.Quorum() && !leader.suspended:
 		// A majority without this replica knows of no later term, and the leader,
 		// who has every committed entry, has stopped counting its earlier runs.
 		// A suspended leader will not do: the next run need not ask it, so every active voter must know this run's generation.
+		// That holds once the suspension is in the leader's log, since it may commit before the next run.
 		n.settle(term, leader.last)
 	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Membership)):
 	case len(n.awaited(standing.counts)) > 0:

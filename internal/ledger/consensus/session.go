@@ -272,6 +272,7 @@ func (n *Node) tell(p *peer, m Message) {
 		m.standing.widening, m.standing.sees = n.widening(), n.seen()
 		m.standing.members = n.membership.Digest()
 		m.standing.stalled = n.stalled()
+		m.standing.suspended = n.suspended(n.cfg.Name)
 		m.standing.spare = n.cfg.Spare != nil && n.cfg.Spare()
 	}
 	n.send(p, m)

@@ -13,6 +13,13 @@ func (s *sim) onlyAmong(machines ...*machine) {
 	s.hears = func(from, to *machine) bool { return slices.Contains(machines, from) && slices.Contains(machines, to) }
 }
 
+// putBackEarlier repeats putBack until the replica starts with an earlier generation than the witness knows for it.
+func putBackEarlier(putBack func(), m, witness *machine) {
+	for putBack(); !witness.node.generations[m.name].After(m.node.generations[m.name]); {
+		putBack()
+	}
+}
+
 // Nobody else can win, and a snapshot is good only in the term of its offer.
 func TestASuspendedLeaderKeepsItsTermWhileAVoterFetchesItsSnapshot(t *testing.T) {
 	s, m := serving(t, 3, suspending)
@@ -64,9 +71,7 @@ func TestASuspendedLeaderVouchesForNoRunThatAnActiveVoterHasNotMet(t *testing.T)
 
 	// a and b go back, and a's clock is behind. They recover on e's word.
 	s.onlyAmong(a, b, e)
-	for putBackA(); !leader.node.generations[a.name].After(a.node.generations[a.name]); {
-		putBackA()
-	}
+	putBackEarlier(putBackA, a, leader)
 	putBackB()
 	s.packets = nil
 	require.True(t, s.until(10, func() bool { return !a.forgetful && !b.forgetful }), "%s", s)
@@ -101,5 +106,62 @@ func TestAChangeOfMembersCarriesNoSuspensionPastAForce(t *testing.T) {
 	s.blocked = nil
 	require.True(t, s.commits(resumesWithin), "%s", s)
 	require.False(t, s.membership.Suspends(m[2].name))
+	require.NoError(t, s.violation)
+}
+
+// The view that a start hears lacks a suspension that is only in the leader's log. The next start may find it committed.
+func TestALeaderWhoseSuspensionIsNotYetCommittedVouchesForNoRun(t *testing.T) {
+	s, m := serving(t, 5, suspending)
+	a, b, e, leader, d := m[0], m[1], m[2], m[3], m[4]
+	campaigns := func(from string, sent Message) bool {
+		return sent.raft.GetType() == raftpb.MsgPreVote && from != leader.name
+	}
+	acknowledges := func(sent Message) bool { return sent.raft.GetType() == raftpb.MsgAppResp }
+	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) || acknowledges(sent) }
+	s.change(t, a, a.node.membership.Suspend([]string{leader.name, d.name}))
+	s.step()
+	s.powerCut(a)
+	s.packets = nil
+	require.True(t, s.until(200, func() bool { return s.leader() == leader }), "%s", s)
+	s.run(greetTicks)
+	putBackA, putBackB, putBackE := s.copyOf(a), s.copyOf(b), s.copyOf(e)
+
+	// a restarts without e's knowing. Then the suspension may commit, and only a is sent a verdict.
+	keptFromE := func(to string, sent Message) bool { return to == e.name && !sent.kind.replicates() }
+	s.blocked = func(from, to string, sent Message) bool {
+		return campaigns(from, sent) || acknowledges(sent) || keptFromE(to, sent)
+	}
+	for range 2 {
+		s.powerCut(a)
+		s.run(2)
+	}
+	require.Empty(t, a.node.known.Suspended())
+	s.blocked = func(from, to string, sent Message) bool {
+		return campaigns(from, sent) || keptFromE(to, sent) || to != a.name && len(sent.raft.GetEntries()) > 0
+	}
+	s.run(6)
+	s.propose(leader)
+	s.run(2)
+
+	// a and b go back, and a's clock is behind. They recover on e's word.
+	s.onlyAmong(a, b, e)
+	putBackEarlier(putBackA, a, leader)
+	putBackB()
+	s.packets = nil
+	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) }
+	s.run(6)
+
+	// b and e get the verdict. Then their disks go back, unless a is still recovering.
+	s.onlyAmong(b, e, leader)
+	s.run(10)
+	s.onlyAmong(a, b, e)
+	s.packets, s.blocked = nil, nil
+	if !a.forgetful && !b.forgetful {
+		putBackB()
+		putBackE()
+	}
+	s.run(resumesWithin)
+	s.isolate()
+	require.True(t, s.serves(200), "%s", s)
 	require.NoError(t, s.violation)
 }
