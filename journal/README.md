@@ -221,7 +221,6 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Speed beside 0.5.1](performance-0.6.0.md)
 - Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md),
   [late lists](review-late-lists.md), [the roll call](review-roll-call.md), [promises and copies](review-promises-and-copies.md), [the sportsbook](review-sportsbook.md)
-- [The earlier testers' scripts, before 0.8.0](testers-scripts-0.8.0.md)
 
 ## Around the release of 0.6.0
 
@@ -236,3 +235,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [What the fixes cost a check](cost-of-fixes.md)
 - [Tests that took a stall for a failure](stalls-in-tests.md)
 - [Promises that the manual had lost](promises-in-the-manual.md)
+
+## 0.8.0
+
+- [The earlier testers' scripts, before 0.8.0](testers-scripts-0.8.0.md)
