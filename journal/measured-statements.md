@@ -64,9 +64,21 @@ A tester who wrote none of it (a model) then got four false things signed. Each 
 
 The tester also worked six servers' times out from an export of a real cluster, through crashes of agents, of both coordinators and of most replicas, frozen verifiers and a loss of 25% of UDP.
 They agreed to the millisecond, but for a slot that the enrolment had cut. So they did through a roll from 0.7.0, a return and the finish, but for a step of the clocks of 1 ms.
-The only alert that was signed came from a 0.7.0 worker, about an agent that had been stopped. On the day of the upgrade the slots stand still once 0.7.0 has gone, beside the bound that it had given, so the text now says that.
+The only alert that was signed came from a 0.7.0 worker, about an agent that had been stopped. On the day of the upgrade the slots stand still once 0.7.0 has gone, and the text now says that.
 
 Three tests of serving slots had gone with the excuses' files, though their code had stayed. They are back.
+
+## Two bounds that were too small
+
+| Case | Signed | Cure |
+|---|---|---|
+| Slots go uncounted from the last 0.7.0 worker until the midnight after the finish | 0.7.0's 1%, after 30 slow slots | This release marks each account in which it counts time but no slots. A row with a mark gets the 50% of one confirmation. Days that 0.7.0 counted alone have none. |
+| A witness is down at the submission, or at a second ask, and the nearest verifier stands in | A clean slot by any of three verifiers | Nobody stands in. A CONFIRMED names new witnesses, so a failure of both costs an honest server one slot. |
+
+The mark is a spell of no length, because 0.7.0 keeps spells and could read no new field. Comparing the counted slots with the row's length would have needed no mark, but would have changed days in which 0.7.0 excused slots.
+
+Two cases are left, both only read. A server with no witnesses is judged by the nearest two picks, and a second ask can change the picks while a verifier fails. Calling all such slots unclean would cost every server its first slot.
+And at an interval under 2 minutes a challenge outlives its slot, so a host can choose the next slot's witnesses after it has seen their reports. Witnesses would have to be older than the slot's moment.
 
 ## Outside
 

@@ -78,6 +78,10 @@ type spell struct {
 	Cited     state.Citation `json:"cited,omitzero"`
 }
 
+// slotsUncounted marks an account with data, under earlier rules, that has time in which no slots were counted. It is a spell
+// of no length and no incident, since release 0.7.0 keeps that and could read no new field.
+var slotsUncounted = state.Standing{State: api.StateUnprovable, Cause: "slots_uncounted"}
+
 // add takes in the server's next stretch, and returns the spell that has it.
 func (a *account) add(next state.Stretch) *spell {
 	i := slices.IndexFunc(a.Spells, func(s spell) bool { return s.Standing == next.Standing })

@@ -34,14 +34,11 @@ func answersOf(rec *record.Record, momentMs int64) *state.Answers {
 	return answers
 }
 
-// nearestOf returns the two verifiers nearest to a site, of those that took part in a slot.
-func nearestOf(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, answers *state.Answers) (nearest state.Witnesses, _ error) {
+// nearestOf returns the two verifiers nearest to a site, of those that were picked for a slot.
+func nearestOf(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record) (nearest state.Witnesses, _ error) {
 	var names []string
 	km := map[string]float64{}
 	for i, pick := range rec.Challenge.Picks {
-		if _, tookPart := answers.Slow[pick.Verifier]; !tookPart {
-			continue
-		}
 		listing, err := listingOf(snapshot, rec, i)
 		if err != nil {
 			return nearest, err

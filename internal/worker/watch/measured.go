@@ -201,12 +201,13 @@ func (c excusedSlots) plus(d excusedSlots) excusedSlots {
 }
 
 // sampling repeats what those releases signed. They gave credit for many slots only to a server that was never flagged in them.
-func (c excusedSlots) sampling(proven, flagged bool) *api.Sampling {
+// A row is doubtful if it was, or if it has time whose slots nobody counted. Only its confirmation then gives a bound.
+func (c excusedSlots) sampling(proven, doubtful bool) *api.Sampling {
 	s := &api.Sampling{Slots: c.Counted, Slow: c.Slow, Missed: c.Missed}
 	switch {
 	case !proven:
 		s.UnnoticedPercent = 100
-	case flagged || c.Counted < 24:
+	case doubtful || c.Counted < 24:
 		s.UnnoticedPercent = 50
 	case c.Counted < 576:
 		s.UnnoticedPercent = 5

@@ -17,8 +17,10 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -412,4 +414,63 @@ func (r *rig) slotWithOneClean(verifier int) attempt {
 		}
 	}
 	return a
+}
+
+func TestNoVerifierStandsInForOneThatHasFailedByTheSubmission(t *testing.T) {
+	// judges returns the verifiers that can make a slot clean while one is down.
+	judges := func(confirmedBefore, down int) (found []int) {
+		for lucky := range newRig(t).colorado.Verifiers {
+			r := newRig(t)
+			fromMs := r.NowMs()
+			r.enrol("db")
+			r.setData("db", commitment(1).String())
+			anchored := r.slot(0)
+			anchored.lie = func(_ int, report *wire.Report) { report.Data, report.Limit = true, time.Second }
+			for range confirmedBefore {
+				r.answerSlot(anchored)
+			}
+			a := r.slotWithOneClean(lucky)
+			if down >= 0 {
+				a.lost = append(make([]api.Discard, down), api.DiscardDown)
+			}
+			r.answerSlot(a)
+			r.skip(time.Second)
+			if r.stated("", fromMs).Servers[0].Sampling.Clean > confirmedBefore {
+				found = append(found, lucky)
+			}
+		}
+		return found
+	}
+	for confirmedBefore := range 2 {
+		fixed := judges(confirmedBefore, -1)
+		require.Len(t, fixed, 2)
+		assert.Equal(t, fixed[1:], judges(confirmedBefore, fixed[0]), "after %d confirmations", confirmedBefore)
+	}
+}
+
+func TestAnEarlierReleasesBoundDoesNotCoverTimeWhoseSlotsNobodyCounted(t *testing.T) {
+	r := newRigOn(t, catalogtest.NewAt(version.V3))
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.slots(1, 0)
+	require.NoError(t, r.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
+		s := serversOf(r.Catalog.Snapshot(), cobalt)["db"]
+		a := f.Today.Accounts.Get(s.version())
+		a.Slots.Counted = 576 // It is now as release 0.7.0 leaves it.
+		a.Spells = slices.DeleteFunc(a.Spells, func(s spell) bool { return s.Ms == 0 })
+
+		var earlier history
+		earlier.add(s.version(), a, &f.Today, func(c state.Citation) state.Citation { return c })
+		earlier.parts[0].know(s)
+		assert.Equal(t, &api.Sampling{Slots: 576, UnnoticedPercent: 1}, earlier.rows()[0].Sampling)
+		f.flush(s)
+		return nil
+	}))
+	r.slots(30, 4)
+	want := &api.Sampling{Slots: 576, UnnoticedPercent: 50}
+	assert.Equal(t, want, r.stated("", fromMs).Servers[0].Sampling)
+	r.store.Finish()
+	r.skip(24 * time.Hour)
+	assert.Equal(t, want, r.stated("", fromMs).Servers[0].Sampling, "once the day is stored")
 }

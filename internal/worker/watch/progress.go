@@ -228,8 +228,12 @@ func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
 			return
 		}
 		a.add(next)
-		if s.Data != "" && a.Measured != nil {
+		switch {
+		case s.Data == "":
+		case a.Measured != nil:
 			a.Measured.addTime(m.Terms.Slots(), next, f.midnightMs())
+		default:
+			a.add(state.Stretch{Standing: slotsUncounted})
 		}
 		if next.State == api.StateConfirmed {
 			f.Today.use(s.Region, m.Confirmation.Border, m.Confirmation.AtMs)

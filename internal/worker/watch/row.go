@@ -36,6 +36,8 @@ type counts struct {
 	checks, confirmed int
 	confirmation      state.Citation
 	slots             excusedSlots
+	// uncounted says that slots leaves out some of the time.
+	uncounted bool
 }
 
 func (c *counts) add(more counts) {
@@ -47,6 +49,7 @@ func (c *counts) add(more counts) {
 	}
 	c.FlaggedMs, c.checks, c.confirmed = c.FlaggedMs+more.FlaggedMs, c.checks+more.checks, c.confirmed+more.confirmed
 	c.confirmation, c.slots = cmp.Or(more.confirmation, c.confirmation), c.slots.plus(more.slots)
+	c.uncounted = c.uncounted || more.uncounted
 }
 
 // add takes in its next account, and reports whether that began a part. It keeps the citations that citable returns.
@@ -65,6 +68,7 @@ func (h *history) add(version string, a *account, d *day, citable func(state.Cit
 			p.StateMs[s.State] += s.Ms
 		}
 		p.toMs += s.Ms
+		p.uncounted = p.uncounted || s.Standing == slotsUncounted
 		if s.Flagged() {
 			p.FlaggedMs += s.Ms
 			s.Cited = citable(s.Cited)
@@ -173,7 +177,7 @@ func (r *row) sumUp() {
 	case r.parts[0].isMeasured():
 		r.Sampling = sum.sampling(r.Confirmed > 0, guessable)
 	default:
-		r.Sampling = r.counts.slots.sampling(r.Confirmed > 0 && !guessable, r.FlaggedMs > 0)
+		r.Sampling = r.counts.slots.sampling(r.Confirmed > 0 && !guessable, r.FlaggedMs > 0 || r.counts.uncounted)
 	}
 }
 

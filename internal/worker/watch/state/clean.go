@@ -27,7 +27,7 @@ type Answers struct {
 	Slow map[string]uint8
 	// Anchors are the best two, if it was CONFIRMED.
 	Anchors Witnesses
-	// Nearest are the two verifiers in Slow that are nearest to the site. The host has no say in which they are.
+	// Nearest are the two picked verifiers that are nearest to the site, healthy or not.
 	Nearest Witnesses
 }
 
@@ -40,14 +40,13 @@ func (a *Answers) slowAt(witnesses Witnesses) (slow []uint8) {
 	return slow
 }
 
-// cleanBy lets the nearest verifiers stand in for witnesses that were not picked, or have failed.
+// cleanBy goes by the nearest verifiers if there are no witnesses. Nobody stands in for one that has failed or was not picked:
+// a host chooses when it asks and submits, so that would be a third chance.
 func (a *Answers) cleanBy(witnesses Witnesses) bool {
-	slow := a.slowAt(witnesses)
-	for _, name := range a.Nearest {
-		if len(slow) < len(witnesses) && name != "" && !slices.Contains(witnesses[:], name) {
-			slow = append(slow, a.Slow[name])
-		}
+	if witnesses == (Witnesses{}) {
+		witnesses = a.Nearest
 	}
+	slow := a.slowAt(witnesses)
 	return slices.Contains(slow, 0)
 }
 

@@ -49,11 +49,10 @@ func (w *watched) play(slots int, outcome api.Outcome, slow ...int) {
 	for range slots {
 		w.now++
 		answers := &Answers{MomentMs: w.Terms.Slots().Start(w.now) + 3000, Slow: map[string]uint8{}}
-		var anchors, tookPart []string
+		var anchors []string
 		for i, n := range slow {
 			name := string(rune('a' + i))
 			if n != unfit {
-				tookPart = append(tookPart, name)
 				answers.Slow[name] = uint8(n)
 			}
 			if n != unfit && n != leftOut && outcome == api.Confirmed {
@@ -61,7 +60,7 @@ func (w *watched) play(slots int, outcome api.Outcome, slow ...int) {
 			}
 		}
 		copy(answers.Anchors[:], anchors)
-		copy(answers.Nearest[:], tookPart)
+		answers.Nearest = Witnesses{"a", "b"}
 		w.Wait(answers.MomentMs)
 		v := &Verdict{Outcome: outcome, Asked: Asked{Enrolment: w.Terms.Enrolment, Data: w.Terms.Data}, Slot: answers}
 		w.slot = w.Take(v, w.outages()).Slot
@@ -93,7 +92,7 @@ func TestWhatASlotCountsFor(t *testing.T) {
 		"unlucky reports withheld":               {api.Confirmed, []int{leftOut, leftOut, 0}, false, SlowPoints},
 		"an unlucky check spoiled":               {api.Inconclusive, []int{leftOut, leftOut, leftOut}, false, SlowPoints},
 		"one slow answer at a lone witness":      {api.Confirmed, []int{unfit, 1, 1}, false, 0},
-		"luck at the one that stands in":         {api.Confirmed, []int{unfit, 2, 0}, true, SlowPoints},
+		"luck at the next, with a witness down":  {api.Confirmed, []int{unfit, 2, 0}, false, SlowPoints},
 		"luck at a third":                        {api.Confirmed, []int{unfit, 2, 2, 0}, false, SlowPoints},
 		"both witnesses down":                    {api.Inconclusive, []int{unfit, unfit, 31}, false, 0},
 		"both witnesses down, and yet confirmed": {api.Confirmed, []int{unfit, unfit, 2}, false, SlowPoints},
