@@ -103,6 +103,17 @@ The random faults should also learn to elect a suspended voter and put disks bac
 
 So the aim of 3 s after a power cut was missed when a verifier was dead too. [A later entry](resuming.md) traces the waits, removes one, and supersedes these times.
 
+At fd569c64, before the third tester's fix, every random simulation played 4,480 more seeds from 20000, or half as many where it plays half by default. The aim was 10,000, which would take about an hour of 32 cores.
+
+| Seed | Result | In 0.7.0 too |
+|---|---|---|
+| 20027, 22668 | [Forces in a row stop the ledger](bugs/forces-in-a-row-stop-the-ledger.md) | Yes |
+| 22522 | No service for 3 s after a power cut, with five replicas | No such simulation |
+| 22898 | [Nobody is elected](bugs/no-leader-after-operations-with-suspensions.md) | No such simulation |
+| 24881, in a batch that was cut short | [Another entry is applied](bugs/two-damaged-disks-of-a-replaced-ledger.md), in a replaced ledger with two bad disks of three | Yes |
+
+Two batches of 40 also had too few suspensions for the simulation's own count.
+
 `bad-night --scale 0.05` paused for 0.67 and 0.59 s at its two restarts beside a lost zone, and kept every promise.
 
 The zone simulation and the random faults each played 10,000 seeds with three replicas, and with five. Those with spares, twins, snapshots, forces and coordinators played 250 to 500 each, for want of time.
