@@ -212,11 +212,13 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 		defer debug.SetGCPercent(debug.SetGCPercent(600))
 	}
 	var watchers sync.WaitGroup
+	defer h.noteOwnShare()
 	defer watchers.Wait()
 	ctx, cancel := h.within(ctx, h.length()+h.Wait)
 	defer cancel()
 
 	watchers.Go(func() { h.sample(ctx, start) })
+	watchers.Go(func() { h.result.Machines = h.watchMachine(ctx, start) })
 	watchers.Go(func() { h.timeStages(ctx, start) })
 	watchers.Go(func() { h.result.ProxiesLate = h.timeProxies(ctx, start) })
 	if h.Window != "" {

@@ -57,6 +57,7 @@ type Report struct {
 	Packing      *Packing    `json:"packing,omitzero"`
 	Spans        []Span      `json:"spans,omitzero"`
 	Costs        []Cost      `json:"costs"`
+	Machines     []Machine   `json:"machines"`
 	Inflation    Inflation   `json:"inflation"`
 	ProxiesLate  Spread      `json:"peak_proxies_late"`
 	Timeline     []Second    `json:"timeline"`
@@ -65,11 +66,12 @@ type Report struct {
 
 // Readings are what the lab measured beside the checks.
 type Readings struct {
-	Usage   Usage
-	Memory  Memory
-	Stages  StageCounts
-	Packing PackingLog
-	Chores  Chores
+	Usage    Usage
+	Memory   Memory
+	Stages   StageCounts
+	Packing  PackingLog
+	Chores   Chores
+	Machines []Machine
 	// ProxiesLate is a sample of the proxies' lateness at the peak.
 	ProxiesLate []time.Duration
 }
@@ -88,6 +90,7 @@ func (r *Readings) Add(theirs *Readings) {
 		r.Packing.Add(second, sample)
 	}
 	maps.Copy(r.Memory, theirs.Memory)
+	r.Machines = append(r.Machines, theirs.Machines...)
 	r.Stages.Add(theirs.Stages, 1)
 	r.ProxiesLate = append(r.ProxiesLate, theirs.ProxiesLate...)
 }
@@ -118,7 +121,7 @@ func NewTally(setting Setting, faults []history.Fault, acts []Act) *Tally {
 	r.RetryLater.Causes = map[string]int{}
 	r.Faults = outagesOf(faults)
 	return &Tally{
-		report: r, isPeak: peakSeconds(r.Scenario), levels: levelsOf(r.Scenario), groups: map[groupKey]*Group{{}: {}},
+		report: r, isPeak: peakSeconds(r.Scenario), levels: levelsOf(r.Scenario), groups: map[groupKey]*Group{{}: {}}, waits: waitTimes{splits: splitTally{}},
 		outages: make([]outageTally, len(r.Faults)), actWaits: make([]times, len(acts)), nearness: nearnessTally{others: map[nearKey]nearBin{}},
 	}
 }
@@ -156,7 +159,7 @@ func (t *Tally) Finish(readings *Readings) *Report {
 	r.measureCosts(readings.Usage)
 	t.measurePacking(readings.Packing)
 	t.measureSpans(readings)
-	r.Stages = readings.Stages.Times()
+	r.Stages, r.Machines = readings.Stages.Times(), readings.Machines
 	var late times
 	for _, d := range readings.ProxiesLate {
 		late.add(history.Ms(d))

@@ -23,7 +23,7 @@ func (r *Report) Summary() []byte {
 	row := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) }
 	row("%d checks and %d verdicts in %g s, on the %s map at scale %g and slowed %g times. Hosts: %d. Cores: %d. %s.",
 		r.Checks, r.Verdicts, r.Scenario.Seconds, r.Scenario.Map, r.Scale, r.Slow, r.Hosts, r.Cores, r.Program)
-	for _, section := range []func(printer){r.printGroups, r.printKinds, r.printNearness, r.printTimes, r.printStages, r.printTimeline, r.printFaults, r.printActs, r.printPacking, r.printSpans, r.printCosts, r.printBroken} {
+	for _, section := range []func(printer){r.printGroups, r.printKinds, r.printNearness, r.printTimes, r.printSplits, r.printStages, r.printTimeline, r.printFaults, r.printActs, r.printPacking, r.printSpans, r.printCosts, r.printMachines, r.printBroken} {
 		section(row)
 	}
 	row("\n%s", r.headline())

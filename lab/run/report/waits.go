@@ -36,6 +36,8 @@ type Waits struct {
 	// Late is the part of Ask before the generator asked. Queued is the wait for the lab's link, which is a part of any trip to the backend.
 	Late   Spread `json:"peak_generator_late"`
 	Queued Spread `json:"peak_queued_for_link"`
+	// Splits are of the verdicts at the peak, from the typical to the slowest.
+	Splits []Split `json:"peak_splits"`
 	// Unused is of the connections that browsers opened ahead, so as to wait less.
 	Unused Share `json:"unused_connections,omitzero"`
 }
@@ -84,6 +86,7 @@ type waitTimes struct {
 	inLab, inVerifier, inProver                                times
 	refusal, retryAfter                                        times
 	unused                                                     Share
+	splits                                                     splitTally
 }
 
 func (t *Tally) countWaits(record *history.Record) {
@@ -112,6 +115,9 @@ func (t *Tally) countWaits(record *history.Record) {
 			w.faultFree.add(waited)
 			w.faultFreeOver.add(waited - c.FlightMs)
 		}
+		if verdict != nil {
+			w.splits.add(c, verdict)
+		}
 		if verdict != nil && c.FirstLook == nil {
 			w.ask.add(c.IssuedMs - c.StartMs)
 			w.late.add(c.LateMs)
@@ -133,7 +139,7 @@ func (t *Tally) measureWaits() {
 		PeakOverFlight: w.peakOver.spread(), OutsideFaultsOverFlight: w.faultFreeOver.spread(),
 		Ask: w.ask.spread(), Late: w.late.spread(), Measure: w.measure.spread(), Submit: w.submit.spread(), Queued: w.queued.spread(),
 		InLab: w.inLab.spread(), InVerifier: w.inVerifier.spread(), InProver: w.inProver.spread(),
-		Unused: w.unused,
+		Unused: w.unused, Splits: w.splits.splits(),
 	}
 	r.RetryLater.Wait = w.refusal.spread()
 	r.RetryLater.After = w.retryAfter.spread()
