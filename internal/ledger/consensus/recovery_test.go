@@ -103,3 +103,33 @@ func TestAnEmptiedReplicaKeepsTheTermOfItsNote(t *testing.T) {
 	require.True(t, s.serves(1000))
 	require.GreaterOrEqual(t, m.node.recovery.spent, won)
 }
+
+// With three replicas a round asks once, and can miss a committed entry only if its own replica forgot nothing.
+func TestARoundThatStraddlesTwoLostDisksLosesNothing(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	leader, holder, asker := m[0], m[1], m[2]
+	putBackLeader, putBackHolder := s.copyOf(leader), s.copyOf(holder)
+	s.isolate(asker)
+	require.True(t, s.commits(10))
+	committed := end(s.committed)
+
+	// The asker hears the holder before that has caught up, and the leader once that has lost its disk in turn.
+	s.packets, s.hears = nil, nil
+	putBackHolder()
+	s.powerCut(asker)
+	s.onlyAmong(holder, asker)
+	s.run(4)
+	s.blocked = func(from, to string, _ Message) bool { return from != holder.name && to != holder.name }
+	s.hears = func(from, to *machine) bool { return from != holder || to != asker || !holder.node.recovery.settled }
+	require.True(t, s.until(200, func() bool { return !holder.forgetful }), "%s", s)
+	putBackLeader()
+	s.packets, s.blocked = nil, nil
+	s.onlyAmong(leader, asker)
+	require.True(t, s.until(20, asker.node.caughtUp), "%s", s)
+	require.True(t, asker.node.recovery.floor.Behind(committed))
+
+	require.False(t, s.commits(resumesWithin), "the replica that did forget waits for the holder")
+	s.isolate()
+	require.True(t, s.serves(200))
+	require.NoError(t, s.violation)
+}
