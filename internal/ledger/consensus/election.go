@@ -250,8 +250,12 @@ func (n *Node) tickLeader() {
 	if n.ticks-n.appliedAt >= stuckTicks+2*n.election.writeTicks {
 		n.HandOver()
 	}
-	n.tickSuspension()
-	n.promote()
+	if n.suspended(n.cfg.Name) {
+		n.tickSuspendedLeader()
+	} else {
+		n.tickSuspension()
+		n.promote()
+	}
 	n.tickFeeding()
 }
 

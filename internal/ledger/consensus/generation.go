@@ -94,12 +94,6 @@ func (n *Node) requireGenerations() {
 	}
 }
 
-// mayCountEarlierRun reports whether a peer is suspended, and has yet to drop a run that this replica has dropped. The next run
-// has recovered without asking it. If it leads, it would commit on this replica's acknowledgement and on one that is forgotten.
-func (n *Node) mayCountEarlierRun(p *peer) bool {
-	return n.suspended(p.name) && !p.knows.Covers(n.generations)
-}
-
 // dropRun stops counting all that a peer's last run has said, and withdraws its token.
 func (n *Node) dropRun(p *peer) {
 	p.run, p.gave, p.got, p.route.orders, p.unanswered = 0, 0, 0, nil, nil

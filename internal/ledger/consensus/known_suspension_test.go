@@ -3,9 +3,11 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/base/knowntest"
 )
@@ -26,6 +28,10 @@ func TestKnownAReplicaThatAForceGaveUpResumesTheOldHistoryBesideAnOldDisk(t *tes
 	s.start(m[1])
 	s.run(resumesWithin)
 	knowntest.Fails(t, "given-up-replica-beside-an-old-disk", func(t require.TestingT) { require.True(t, s.leader() == nil) })
+}
+
+func changesMembers(sent Message) bool {
+	return slices.ContainsFunc(sent.raft.GetEntries(), func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange })
 }
 
 func TestKnownARestartDuringOneReinstatementWaitsForTheOtherSuspendedVoter(t *testing.T) {

@@ -79,8 +79,6 @@ type standing struct {
 	widening, sees, members uint64
 	// spare is Config.Spare's, and stalled is Node.stalled's, in those answers too.
 	spare, stalled bool
-	// suspended says, in those answers too, that it does not count itself. No view shows that until it is committed.
-	suspended bool
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -108,9 +106,6 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 		}
 		if s.stalled {
 			tail.LogTerm = new(uint64(1))
-		}
-		if s.suspended {
-			tail.From = new(uint64(1))
 		}
 		for _, run := range s.foundingRuns { // Release 0.6.0 ignores these.
 			tail.Entries = append(tail.Entries, &raftpb.Entry{Index: &run})
@@ -155,7 +150,6 @@ func Decode(b []byte) (Message, error) {
 		m.standing.widening, m.standing.sees = m.raft.GetIndex(), m.raft.GetRejectHint()
 		m.standing.members = m.raft.GetVote()
 		m.standing.spare, m.standing.stalled = m.raft.GetTerm() == 1, m.raft.GetLogTerm() == 1
-		m.standing.suspended = m.raft.GetFrom() == 1
 		for _, e := range m.raft.GetEntries() {
 			m.standing.foundingRuns = append(m.standing.foundingRuns, e.GetIndex())
 		}

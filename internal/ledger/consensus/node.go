@@ -16,9 +16,10 @@
 //   - commitUpTo steps a MsgHeartbeat from the phantom, to move the commit index.
 //   - startFrom steps a MsgAppResp that refuses the new leader's first append, as the follower is about to.
 //   - storage.Entries returns no entries and no error, to put off an append.
+//   - callToLead sends a MsgTimeoutNow to a follower that Raft does not know to have the whole log.
 //   - forgetProgress removes a follower and adds it again, to lower what it is known to hold.
 //
-// Besides, hearVote holds votes back and steps them later, acknowledge drops empty appends, and holdForFeeder joins appends.
+// Besides, hearVote holds votes back and steps them later, acknowledge drops empty appends and a suspended leader's acknowledgements, and holdForFeeder joins appends.
 package consensus
 
 import (
@@ -283,7 +284,7 @@ func (n *Node) Propose(data []byte) (entry.Position, error) {
 }
 
 func (n *Node) propose(to func() error) (entry.Position, error) {
-	if n.growing() || to() != nil {
+	if n.growing() || n.suspended(n.cfg.Name) || to() != nil {
 		return entry.Position{}, ErrNotLeader
 	}
 	n.drain()

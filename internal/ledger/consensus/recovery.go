@@ -220,11 +220,9 @@ func (n *Node) closeRound() {
 	case n.askedTooEarly():
 		n.beginRound()
 		n.tellAll(Message{kind: kindAsk, nonce: r.nonce})
-	case leader.leader && leader.term == term && trusted >= n.known.Quorum() && !leader.suspended:
+	case leader.leader && leader.term == term && trusted >= n.known.Quorum():
 		// A majority without this replica knows of no later term, and the leader,
 		// who has every committed entry, has stopped counting its earlier runs.
-		// A suspended leader will not do: the next run need not ask it, so every active voter must know this run's generation.
-		// That holds once the suspension is in the leader's log, since it may commit before the next run.
 		n.settle(term, leader.last)
 	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Membership)):
 	case len(n.awaited(standing.counts)) > 0:

@@ -215,6 +215,10 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 // would double the messages, and the next entry or heartbeat says the same.
 // A new membership cannot wait so long: without it the others may be unable to elect.
 func (n *Node) acknowledge(m *raftpb.Message) {
+	if n.mustNotCommit(m) {
+		n.noteHolder(m)
+		return
+	}
 	n.dropEmpty = !m.GetReject() && n.commit >= n.membershipIndex
 	n.step(m)
 	n.drain()
@@ -228,7 +232,7 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 	}
 	switch p, appends := n.member(m.GetTo()), m.GetType() == raftpb.MsgApp; {
 	case p == nil: // the phantom
-	case p.got == 0 || p.uninformed || n.mayCountEarlierRun(p):
+	case p.got == 0 || p.uninformed:
 		n.askForToken(p)
 	case appends && n.dropEmpty && len(m.GetEntries()) == 0:
 	case appends && n.feeds(p):
@@ -272,7 +276,6 @@ func (n *Node) tell(p *peer, m Message) {
 		m.standing.widening, m.standing.sees = n.widening(), n.seen()
 		m.standing.members = n.membership.Digest()
 		m.standing.stalled = n.stalled()
-		m.standing.suspended = n.suspended(n.cfg.Name)
 		m.standing.spare = n.cfg.Spare != nil && n.cfg.Spare()
 	}
 	n.send(p, m)

@@ -42,8 +42,8 @@ func TestASuspendedLeaderKeepsItsTermWhileAVoterFetchesItsSnapshot(t *testing.T)
 }
 
 // A run that only the suspended voters and one other have met can be followed by one of an earlier generation.
-// The leader would take that one for the older, and go on counting the other's acknowledgements.
-func TestASuspendedLeaderVouchesForNoRunThatAnActiveVoterHasNotMet(t *testing.T) {
+// The leader takes that one for the older, so no news of the restart could make it drop the other's acknowledgements.
+func TestASuspendedLeaderCountsNoRunThatAnEarlierGenerationHasFollowed(t *testing.T) {
 	s, m := serving(t, 5, suspending)
 	a, b, e, leader, d := m[0], m[1], m[2], m[3], m[4]
 	campaigns := func(from string, sent Message) bool {
@@ -53,11 +53,12 @@ func TestASuspendedLeaderVouchesForNoRunThatAnActiveVoterHasNotMet(t *testing.T)
 	s.step()
 	s.powerCut(a)
 	s.packets = nil
-	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) || changesMembers(sent) }
-	require.True(t, s.until(200, func() bool { return s.leader() == leader && len(leader.node.pending) > 0 }), "%s", s)
+	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) || hasEntries(sent) }
+	require.True(t, s.until(200, func() bool { return s.leader() == leader }), "%s", s)
+	s.run(greetTicks)
 	putBackA, putBackB, putBackE := s.copyOf(a), s.copyOf(b), s.copyOf(e)
 
-	// a restarts without e's knowing. Only a is sent the reinstatement and a verdict.
+	// a restarts without e's knowing. Only a is sent what the leader appends.
 	s.blocked = func(from, to string, sent Message) bool {
 		return campaigns(from, sent) || to != a.name && len(sent.raft.GetEntries()) > 0
 	}
@@ -76,7 +77,7 @@ func TestASuspendedLeaderVouchesForNoRunThatAnActiveVoterHasNotMet(t *testing.T)
 	s.packets = nil
 	require.True(t, s.until(10, func() bool { return !a.forgetful && !b.forgetful }), "%s", s)
 
-	// b and e get the verdict. Then their disks go back.
+	// b and e get those entries. Then their disks go back.
 	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) }
 	s.onlyAmong(b, e, leader)
 	s.run(10)
@@ -110,7 +111,7 @@ func TestAChangeOfMembersCarriesNoSuspensionPastAForce(t *testing.T) {
 }
 
 // The view that a start hears lacks a suspension that is only in the leader's log. The next start may find it committed.
-func TestALeaderWhoseSuspensionIsNotYetCommittedVouchesForNoRun(t *testing.T) {
+func TestALeaderWhoseSuspensionIsNotYetCommittedCountsNoEarlierRun(t *testing.T) {
 	s, m := serving(t, 5, suspending)
 	a, b, e, leader, d := m[0], m[1], m[2], m[3], m[4]
 	campaigns := func(from string, sent Message) bool {
@@ -126,7 +127,7 @@ func TestALeaderWhoseSuspensionIsNotYetCommittedVouchesForNoRun(t *testing.T) {
 	s.run(greetTicks)
 	putBackA, putBackB, putBackE := s.copyOf(a), s.copyOf(b), s.copyOf(e)
 
-	// a restarts without e's knowing. Then the suspension may commit, and only a is sent a verdict.
+	// a restarts without e's knowing. Then the leader hears that the others have its suspension, and only a is sent a verdict.
 	keptFromE := func(to string, sent Message) bool { return to == e.name && !sent.kind.replicates() }
 	s.blocked = func(from, to string, sent Message) bool {
 		return campaigns(from, sent) || acknowledges(sent) || keptFromE(to, sent)
@@ -140,6 +141,7 @@ func TestALeaderWhoseSuspensionIsNotYetCommittedVouchesForNoRun(t *testing.T) {
 		return campaigns(from, sent) || keptFromE(to, sent) || to != a.name && len(sent.raft.GetEntries()) > 0
 	}
 	s.run(6)
+	require.Empty(t, leader.node.membership.Suspended(), "it commits nothing, not even that")
 	s.propose(leader)
 	s.run(2)
 
@@ -163,5 +165,23 @@ func TestALeaderWhoseSuspensionIsNotYetCommittedVouchesForNoRun(t *testing.T) {
 	s.run(resumesWithin)
 	s.isolate()
 	require.True(t, s.serves(200), "%s", s)
+	require.NoError(t, s.violation)
+}
+
+func TestASuspendedLeaderPassesItsLogOnAndCommitsNothing(t *testing.T) {
+	s, m := onlyTheSuspendedHasAll(t)
+	s.blocked = func(_, _ string, sent Message) bool { return hasEntries(sent) }
+	require.True(t, s.until(200, func() bool { return s.leader() == m[2] }))
+	n := m[2].node
+	term, commit := n.state.Term, n.commit
+	_, err := n.Propose(nil)
+	require.ErrorIs(t, err, ErrNotLeader)
+
+	s.blocked = nil
+	require.True(t, s.until(20, func() bool { return n.state.Term > term || n.commit > commit }), "%s", s)
+	require.Equal(t, commit, n.commit)
+	require.True(t, s.until(2, func() bool { return s.leader() != nil }), "the heir need not wait for a lease to end")
+	require.NotSame(t, m[2], s.leader())
+	require.True(t, s.serves(200))
 	require.NoError(t, s.violation)
 }

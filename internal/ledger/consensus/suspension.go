@@ -23,14 +23,25 @@ import (
 //  3. A round of recovery does without the suspended voters of a committed view, if it knew that view before it asked,
 //     and no answer shows a later change of members other than a further suspension.
 //  4. A suspension ends with its history, so that a force can go on with any majority.
+//  5. A suspended voter may win a term, but commits nothing in it. It passes its log on to the active voters, and resigns.
 //
-// Why rule 3 is safe. Let C be that view. Whoever has committed C or anything after it, or has won an election since, had C in its
-// log. So by rule 2 it used a quorum of C's active voters, unless it had applied a later change, and the first such change was itself
-// committed by one of those quorums. Only a minority of the disks are old or empty, so each such quorum has a voter that forgot
-// nothing, and the round hears it. Its answer covers the term and the entry, or else shows the change.
-// An entry can also be committed after that answer, on an earlier run's acknowledgement, by a leader that the round has not heard.
-// Only a suspended leader is unheard, and mayCountEarlierRun keeps the others from helping it until it has dropped that run.
-// It drops that run only for a later generation, so closeRound lets no run begin on its word that the active voters have not met.
+// The invariant is that of every recovery: once a round has closed, each entry that is ever committed on an acknowledgement of
+// an earlier run is at or behind the floor. Let C be the view by which the round does without some voters.
+//
+// What was committed before the round is covered. Whoever has committed C or anything after it, or has won an election since, had C
+// in its log. So by rule 2 it used a quorum of C's active voters, unless it had applied a later change, and the first such change
+// was itself committed by one of those quorums. Only a minority of the disks are old or empty, so each such quorum has a voter that
+// forgot nothing, and the round hears it. Its answer covers the term and the entry, or else shows the change.
+//
+// Nothing is committed on that acknowledgement later. A leader that the round hears drops it. One that C suspends is not heard, but:
+//
+//   - If its log lacks C, a majority has voted in C's later term. An acknowledgement from before such a vote is in that term's
+//     log, unless it was forgotten in an earlier restart, and the invariant of that earlier round applies.
+//   - If it has C and has applied no reinstatement, it commits nothing, by rule 5.
+//   - If it has applied one, another leader committed that, by rule 5, and did so too late for the round to see it.
+//     So its own term began after the earlier run had ended, and that run has acknowledged nothing in it.
+//
+// No step needs a clock, or an order among runs. model_test.go checks the rules in every state of a small ledger.
 //
 // The price is that a suspended voter cannot stand in for an active one that fails before it has been reinstated. If it could, an
 // old disk and the failed voter would later look just like a ledger that had lost power.
@@ -50,6 +61,8 @@ type liveness struct {
 	closed bool
 	// followedAt is the tick at which it last answered a heartbeat of this replica's.
 	followedAt int
+	// holds is the last entry that it has acknowledged to this replica as a suspended leader.
+	holds entry.Position
 }
 
 // diskWork follows a replica's own writes.
@@ -206,21 +219,8 @@ func (n *Node) quorumKeepsUp() bool {
 	return n.makesQuorum(len(slices.DeleteFunc(n.active(), lags)))
 }
 
-// followedByQuorum reports whether enough active voters answer this leader's heartbeats, or may yet.
-// They may be too far behind to commit, and a new term would make them fetch their snapshots again.
-func (n *Node) followedByQuorum() bool {
-	absent := func(name string) bool {
-		return n.ticks-max(n.ledAt, n.peer(name).liveness.followedAt) > 2*quorumTicks+n.votingDelay()
-	}
-	return n.makesQuorum(len(slices.DeleteFunc(n.active(), absent)))
-}
-
 // tickSuspension has the leader reinstate the voters that are back, or else suspend those that are gone.
 func (n *Node) tickSuspension() {
-	if n.suspended(n.cfg.Name) && !n.followedByQuorum() {
-		n.raiseTerm(n.state.Term + 1) // Raft counts the leader itself when it checks for a majority.
-		return
-	}
 	if !n.suspends() || n.applied < max(n.ledFrom, n.membershipIndex) {
 		return
 	}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,9 +19,7 @@ func (s *sim) copyOf(m *machine) (putBack func()) {
 	}
 }
 
-func changesMembers(sent Message) bool {
-	return slices.ContainsFunc(sent.raft.GetEntries(), func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange })
-}
+func hasEntries(sent Message) bool { return len(sent.raft.GetEntries()) > 0 }
 
 // A start does without a suspended voter even if that leads, and so still holds what the earlier run acknowledged.
 func TestASuspendedLeaderCountsNoEarlierRun(t *testing.T) {
@@ -37,11 +34,12 @@ func TestASuspendedLeaderCountsNoEarlierRun(t *testing.T) {
 	s.step()
 	s.powerCut(a)
 	s.packets = nil
-	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) || changesMembers(sent) }
-	require.True(t, s.until(200, func() bool { return s.leader() == c && len(c.node.pending) > 0 }), "%s", s)
+	s.blocked = func(from, _ string, sent Message) bool { return campaigns(from, sent) || hasEntries(sent) }
+	require.True(t, s.until(200, func() bool { return s.leader() == c }), "%s", s)
+	s.run(greetTicks)
 	putBackA, putBackB := s.copyOf(a), s.copyOf(b)
 
-	// a acknowledges the reinstatement and a verdict, and recovers on an old disk and b's word before b has them.
+	// a acknowledges all that c appends, and recovers on an old disk and b's word before b has them.
 	s.blocked = func(from, to string, sent Message) bool {
 		return campaigns(from, sent) || to == b.name && len(sent.raft.GetEntries()) > 0 || from == b.name && to == c.name && sent.kind != kindRaft
 	}

@@ -341,7 +341,7 @@ func TestAForceGoesOnFromASuspendedSurvivorUnlessTheMembersHaveChanged(t *testin
 
 func TestAnAnswerCarriesWhatSuspensionsDependOn(t *testing.T) {
 	sent := Message{
-		kind: kindAnswer, standing: standing{widening: 7, sees: 5, members: 9, spare: true, stalled: true, suspended: true},
+		kind: kindAnswer, standing: standing{widening: 7, sees: 5, members: 9, spare: true, stalled: true},
 		view: entry.View{Membership: entry.Membership{Replicas: []entry.Replica{{Name: "a", Suspended: true}, {Name: "b", Learner: true}}}},
 	}
 	encoded, err := sent.Append(nil)

@@ -83,7 +83,6 @@ func (n *Node) respond(m *raftpb.Message) {
 	switch {
 	case m.GetTo() != n.id:
 		n.sendRaft(m)
-	case m.GetType() == raftpb.MsgAppResp && n.suspended(n.cfg.Name):
 	case m.GetType() == raftpb.MsgAppResp:
 		n.acknowledge(m)
 	default:
