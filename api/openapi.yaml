@@ -2310,8 +2310,8 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by. That is now 5 if it has travel or a device, and otherwise 3.
-            It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by. That is now 6 if a report carries its answers, or else
+            5 if it has travel or a device, and otherwise 3. It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:
@@ -2511,7 +2511,7 @@ components:
       description: Why a picked verifier did not count. Only a too_slow report still bounds where the subject can be.
       type: string
       enum: [missing, bad_signature, down, restarted, paused, revoked, set_aside, clock_jumped, too_few_answers,
-        too_slow, no_data, not_called, late]
+        too_slow, no_data, not_called, late, bad_answers]
     Done:
       description: An empty object.
       type: object
@@ -3921,8 +3921,8 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by. That is now 5 if it has travel or a device, and otherwise 3.
-            It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by. That is now 6 if a report carries its answers, or else
+            5 if it has travel or a device, and otherwise 3. It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:

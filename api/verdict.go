@@ -50,6 +50,8 @@ const (
 	DiscardNotCalled Discard = "not_called"
 	// DiscardLate had not yet answered the roll call when the others gave CONFIRMED.
 	DiscardLate Discard = "late"
+	// DiscardBadAnswers carried its answers for the judge to check, and some answer that the check's reports carried was not valid.
+	DiscardBadAnswers Discard = "bad_answers"
 )
 
 // Proof says what a check located.
@@ -73,6 +75,10 @@ const DatedRule = 4
 // DiscsRule is DatedRule, but tests the device against each disc, and gives DecisionNeither to a CONFIRMED whose device or
 // travel speaks against it. From cluster version 4 on, it is the Rule of each verdict that has Travel or a Device.
 const DiscsRule = 5
+
+// CarriedRule is DiscsRule, but a report may carry its two answers in place of its verifier's word, and gives a disc if the
+// judge finds them valid. From cluster version 4 on, it is the Rule of each verdict that has such a report.
+const CarriedRule = 6
 
 // Finding is what a verdict says. It stands both in the answer and, signed, in its token.
 type Finding struct {

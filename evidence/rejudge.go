@@ -133,7 +133,8 @@ func (b *batch) reopen(e *entry) (saved *record.Record, retrial record.Case, err
 		return nil, retrial, err
 	}
 	terms, finding := &saved.Challenge, saved.Finding()
-	retrial.Record = &record.Record{Challenge: *terms, Measurements: slices.Clone(saved.Measurements), Tag: saved.Tag}
+	retrial.Record = new(*saved)
+	retrial.Record.Measurements, retrial.Record.Judgement = slices.Clone(saved.Measurements), record.Judgement{}
 	retrial.Zones = b.zones[terms.ZonesHash]
 	switch retrial.Region = b.regions[terms.RegionHash]; {
 	case e.gist != gistOf(saved), (e.Basis == nil) != (b.start.Version < exportVersion), e.Basis != nil && *e.Basis != basisOf(&finding),

@@ -138,7 +138,7 @@ func seenIn(report []byte) netip.Addr {
 // countMeasured leaves out void reports, such as those of exchanges that another route began.
 func countMeasured(reports [][]byte) (n int) {
 	for _, report := range reports {
-		if parsed, _ := wire.ParseReport(report); parsed.Status == wire.Measured {
+		if parsed, _ := wire.ParseReport(report); parsed.Status.Timed() {
 			n++
 		}
 	}

@@ -189,7 +189,7 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 		if err != nil || report.Verifier != e.target.ID {
 			return
 		}
-		if report.Status == wire.Measured {
+		if report.Status.Timed() {
 			s.measured++
 		}
 		e.reported = true
@@ -223,7 +223,7 @@ func (s *Session) transmit(now time.Duration, verifier int) []byte {
 	}
 	e.last = now
 	e.tries++
-	p := wire.Packet{Kind: wire.KindHello, Challenge: s.challenge, SubjectKey: s.subject, Pass: e.target.Pass, WantStatus: true}
+	p := wire.Packet{Kind: wire.KindHello, Challenge: s.challenge, SubjectKey: s.subject, Pass: e.target.Pass, WantStatus: true, MayCarry: true}
 	if e.answered > 0 {
 		p.Kind, p.Number, p.Nonce, p.Signature = wire.KindAnswer, e.answered, e.nonce, e.answer
 		p.Stop, e.asked = s.stops(e), true

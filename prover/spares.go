@@ -54,7 +54,7 @@ func (s *Session) noteProbe(e *exchange, probe *wire.Packet) {
 }
 
 func (s *Session) noteReport(e *exchange, report *wire.Report) {
-	s.needSparesIf(report.Status != wire.Measured || e.deciding() && report.RTT > micros(e.target.NeededMicros))
+	s.needSparesIf(!report.Status.Timed() || e.deciding() && report.RTT > micros(e.target.NeededMicros))
 }
 
 func (e *exchange) deciding() bool { return e.target.NeededMicros > 0 }

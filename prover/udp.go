@@ -100,7 +100,7 @@ func (l *udpLink) drive(ctx context.Context, session *Session) error {
 		}
 	}
 	start := time.Now()
-	buffer := make([]byte, wire.MaxPacket+1)
+	buffer := make([]byte, wire.MaxReply+1)
 	for session.Tick(0); !session.Done(); {
 		// A read that is already past its deadline fails even with packets
 		// waiting. After a pause of our own, those must come before any Tick.

@@ -75,6 +75,7 @@ type Coordinator struct {
 	turns                *fair.Turns // for intricate regions
 	planning             *fair.Turns
 	promised             promisedTime
+	carrying             carrying
 	cold                 atomic.Bool // it has yet to plan for its regions
 
 	// These are the queue's lines. A submission passes through four: to be opened, to be judged while its roll call is

@@ -44,6 +44,7 @@ type account struct {
 	timeouts   calendar // of open
 	remembered map[wire.ChallengeID]outcome
 	expiries   calendar // of remembered
+	shelf      shelf
 }
 
 func (a *account) urgeBeat() {

@@ -86,7 +86,7 @@ type refusal struct {
 // counts are totals for all cells.
 type counts struct {
 	begun, busy, stale, badPasses, pings, junk uint64
-	reports                                    [wire.NoData + 1]uint64 // by status
+	reports                                    [wire.Unchecked + 1]uint64 // by status
 	stamps                                     stampCounts
 }
 
@@ -98,7 +98,7 @@ func newEngine(slowdown float64, workers int, clock stamp.Clock, wake func(time.
 		agreement: time.Duration(float64(agreement) * max(1, slowdown)),
 		budget:    time.Duration(float64(probeBudget) * max(1, slowdown)),
 		watch:     watch{last: clock()},
-		load:      load{workers: workers},
+		load:      load{workers: workers, alwaysCarry: alwaysCarry},
 		checkTick: func(*beat.Status) {},
 	}
 }
@@ -183,7 +183,9 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		return
 	}
 	if o, ok := a.remembered[p.Challenge]; ok {
-		a.sendReport(from, p.Challenge, &o, out)
+		if !a.sendReport(from, p.Challenge, &o, out) {
+			refuse(wire.Busy, &e.counts.stale)
+		}
 		return
 	}
 	e.load.asked(a.share, arrived)
@@ -210,6 +212,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		x.wanted = min(p.Wanted, wire.MaxWanted)
 	}
 	x.prove(p)
+	x.mayCarry = pass.Carry && p.MayCarry
 	a.open[p.Challenge] = x
 	a.timeouts.add(e.now+e.life, p.Challenge)
 	a.begun++
@@ -297,6 +300,7 @@ func (e *engine) departed(packets []stamp.Datagram) {
 
 func (e *engine) end(x *exchange, out *outbox) {
 	x.ended = true
+	x.carry = x.mayCarry && e.load.tooBusyToCheck(x.pass.KeyForm)
 	x.outcome = outcome{began: x.began, status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
 	if x.data != nil {
 		x.outcome.limit, x.outcome.slow = x.data.limit, x.data.slow
@@ -313,7 +317,7 @@ func (e *engine) conclude(out *outbox) bool {
 	e.look(never)
 	standing := true
 	for _, x := range out.ended {
-		if void := e.watch.voids(x.faults); void != 0 && x.outcome.status == wire.Measured {
+		if void := e.watch.voids(x.faults); void != 0 && x.outcome.status.Timed() {
 			x.outcome.status, x.outcome.rtt, standing = void, 0, false
 		}
 	}
@@ -322,6 +326,9 @@ func (e *engine) conclude(out *outbox) bool {
 	}
 	for _, x := range out.ended {
 		a, id := x.account, x.pass.Challenge
+		if x.outcome.status == wire.Unchecked {
+			x.outcome.shelved = a.shelf.put(&x.carried)
+		}
 		if !x.silent {
 			a.sendReport(x.peer, id, &x.outcome, out)
 		}
@@ -346,7 +353,15 @@ func (e *engine) repeatReport(to peer, id wire.ChallengeID, out *outbox) {
 	}
 }
 
-func (a *account) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) {
-	var buffer [wire.MaxReport]byte
-	out.send(to, wire.Packet{Kind: wire.KindReport, Challenge: id, Report: o.report(a.name, a.run).Append(buffer[:0])}, false)
+// sendReport returns false for an unchecked report that is no longer kept, or if the address may be forged: it is longer than a hello.
+func (a *account) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) bool {
+	var carried *wire.Carried
+	if o.status == wire.Unchecked {
+		if carried = a.shelf.get(o.shelved); carried == nil || to.Stream == 0 && o.addr != to.Remote.Addr().As16() {
+			return false
+		}
+	}
+	var buffer [wire.MaxReply]byte
+	out.send(to, wire.Packet{Kind: wire.KindReport, Challenge: id, Report: o.report(a.name, a.run, carried).Append(buffer[:0])}, false)
+	return true
 }

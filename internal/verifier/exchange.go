@@ -23,15 +23,17 @@ const spareLoad = 0.5
 // exchange is what one pass buys: probes one after another, then a report.
 // Once it has ended it belongs to whoever settles it, and nobody else changes it.
 type exchange struct {
-	account *account
-	pass    wire.Pass
-	peer    peer
-	began   time.Duration
-	faults  faults     // when it began
-	wanted  uint8      // probes, by the hello, if there was time to spare
-	spare   bool       // there was
-	tell    bool       // the prover wants the status on each probe
-	data    *dataProof // nil if only the key is proven
+	account  *account
+	pass     wire.Pass
+	peer     peer
+	began    time.Duration
+	faults   faults     // when it began
+	wanted   uint8      // probes, by the hello, if there was time to spare
+	spare    bool       // there was
+	tell     bool       // the prover wants the status on each probe
+	mayCarry bool       // the pass and the prover both allow an unchecked report
+	carry    bool       // and it has ended while the verifier was behind
+	data     *dataProof // nil if only the key is proven
 
 	probes   []probe
 	drawn    stamp.Reading // from before the outstanding probe left
@@ -42,6 +44,7 @@ type exchange struct {
 	// report, so that is kept and not sent.
 	silent  bool
 	outcome outcome
+	carried wire.Carried // if the outcome is wire.Unchecked
 }
 
 // probe is one nonce and the first answer that repeated it. A later answer is
@@ -67,6 +70,7 @@ type outcome struct {
 	began      time.Duration
 	addr       [16]byte
 	signature  [sig.Size]byte
+	shelved    uint32 // its number on the account's shelf, if it is wire.Unchecked
 	status     wire.Status
 	// reachable says that the address answered a probe, and so was not forged.
 	reachable bool
@@ -74,10 +78,13 @@ type outcome struct {
 	slow      uint8
 }
 
-func (o *outcome) report(verifier string, run uint64) wire.Report {
+func (o *outcome) report(verifier string, run uint64, carried *wire.Carried) wire.Report {
+	if o.status != wire.Unchecked {
+		carried = nil
+	}
 	return wire.Report{
 		Verifier: verifier, Run: run, Status: o.status, RTT: o.rtt, Data: o.data, Limit: o.limit, Slow: o.slow,
-		Addr: netip.AddrFrom16(o.addr).Unmap(), Signature: o.signature,
+		Addr: netip.AddrFrom16(o.addr).Unmap(), Signature: o.signature, Carried: carried,
 	}
 }
 

@@ -71,6 +71,9 @@ type load struct {
 
 	usualWait time.Duration // for a core, at the start of a turn
 
+	debt        debt
+	alwaysCarry bool
+
 	roomAt      time.Duration // when it was last not saturated
 	rationUntil time.Duration
 }
@@ -85,6 +88,12 @@ func (l *load) reported(lasted time.Duration) {
 	l.lasting += (min(lasted, rationHold) - l.lasting) / 64
 }
 
+// work counts time that one worker has spent.
+func (l *load) work(d time.Duration) {
+	l.worked += d
+	l.debt.owed += d / time.Duration(l.workers)
+}
+
 // smoothed returns a mean rate, once it has taken in an amount that came in the elapsed time.
 func smoothed(mean, amount float64, elapsed, memory time.Duration) float64 {
 	return mean - math.Expm1(-float64(elapsed)/float64(memory))*(amount/elapsed.Seconds()-mean)
@@ -92,6 +101,7 @@ func smoothed(mean, amount float64, elapsed, memory time.Duration) float64 {
 
 // advance brings the rates up to date.
 func (l *load) advance(now time.Duration) {
+	l.debt.repay(now)
 	elapsed := now - l.stepped
 	if elapsed < step {
 		return

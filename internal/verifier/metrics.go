@@ -23,7 +23,7 @@ func (e *engine) collect(ch chan<- prometheus.Metric) {
 	for result, n := range map[string]uint64{"begun": counts.begun, "busy": counts.busy, "stale": counts.stale, "bad_pass": counts.badPasses, "ping": counts.pings} {
 		count("hellos_total", "Hellos that began an exchange or were refused, with browsers refused before their handshake.", n, prometheus.Labels{"result": result})
 	}
-	for status := wire.Measured; status <= wire.NoData; status++ {
+	for status := wire.Measured; status <= wire.Unchecked; status++ {
 		count("reports_total", "Reports signed.", counts.reports[status], prometheus.Labels{"status": status.String()})
 	}
 	for transport, trips := range map[string]tripCounts{"udp": counts.stamps.udp, "websocket": counts.stamps.websocket} {

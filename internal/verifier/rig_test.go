@@ -77,11 +77,12 @@ func (r *rig) run(d time.Duration) {
 // client is a prover at one address. It has the verifier's packets as they
 // leave, and its own arrive a whole round trip later.
 type client struct {
-	rig     *rig
-	account *account
-	addr    netip.AddrPort
-	signer  *sig.Signer
-	pass    wire.Pass
+	rig      *rig
+	account  *account
+	addr     netip.AddrPort
+	signer   *sig.Signer
+	pass     wire.Pass
+	mayCarry bool
 	// onProbe replies to a probe. It starts as an honest answer after rtt.
 	onProbe func(probe wire.Packet)
 	// coldStart delays the first answer, so that all three probes are needed.
@@ -115,7 +116,7 @@ func (r *rig) clientOf(a *account, rtt time.Duration) *client {
 }
 
 func (c *client) hello() wire.Packet {
-	return wire.Packet{Kind: wire.KindHello, Challenge: c.pass.Challenge, SubjectKey: c.pass.SubjectKey, Pass: c.account.passes.Issue(c.pass)}
+	return wire.Packet{Kind: wire.KindHello, Challenge: c.pass.Challenge, SubjectKey: c.pass.SubjectKey, Pass: c.account.passes.Issue(c.pass), MayCarry: c.mayCarry}
 }
 
 func (c *client) answer(probe wire.Packet) wire.Packet {

@@ -7,7 +7,7 @@ func (e *engine) worked(d time.Duration, packets int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if d < stallLimit {
-		e.load.worked += d
+		e.load.work(d)
 	} else {
 		e.look(0) // that was a stall and no work, and reports may just have left late
 	}

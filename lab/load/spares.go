@@ -79,7 +79,7 @@ func sparesWanted(challenge *api.Challenge, first *measured, browser bool) *api.
 	}
 	troubled := slices.ContainsFunc(challenge.Verifiers, func(t api.Target) bool {
 		r := reports[t.ID]
-		return !t.Spare && r.Status != wire.Measured || !browser && t.NeededMicros > 0 && r.RTT > time.Duration(t.NeededMicros)*time.Microsecond
+		return !t.Spare && !r.Status.Timed() || !browser && t.NeededMicros > 0 && r.RTT > time.Duration(t.NeededMicros)*time.Microsecond
 	})
 	return only(challenge, func(t api.Target) bool {
 		probed := slices.ContainsFunc(first.Links, func(l history.Link) bool { return l.Verifier == t.ID })

@@ -3,13 +3,14 @@ package pack
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/protocol/wire"
 )
 
-// An outline is what packing knows of a record of format 4 or 5. It is read without package record, since that would
+// An outline is what packing knows of a record of format 4 to 6. It is read without package record, since that would
 // take as long as all the rest of packing, and since what a pack holds must stay readable whatever becomes of it.
 type outline struct {
 	region, subject, context []byte
@@ -24,8 +25,8 @@ type outline struct {
 	r    codec.Reader
 }
 
-// Format 5 differs only in its judgement, and in a tag after that.
-const compactFormat, taggedFormat = 4, 5
+// Format 5 differs only in its judgement, and in a tag after that. Format 6 adds parts to each report.
+const compactFormat, taggedFormat, partsFormat = 4, 5, 6
 
 // The flags of the terms, of the picks, and of a measurement.
 const (
@@ -48,7 +49,7 @@ var outcomes = [...]api.Outcome{api.Inconclusive, api.Confirmed, api.Rejected}
 func (o *outline) read(body []byte) bool {
 	o.body, o.r, o.pieces = body, codec.NewReader(body), o.pieces[:0]
 	format := o.r.Below(256)
-	if format != compactFormat && format != taggedFormat {
+	if format < compactFormat || format > partsFormat {
 		return false
 	}
 	size := o.r.Uvarint()
@@ -56,7 +57,7 @@ func (o *outline) read(body []byte) bool {
 	picks := o.terms()
 	o.r.Require(uint64(o.at()-start) == size)
 	for range picks {
-		o.measurement()
+		o.measurement(format)
 	}
 	head := o.r.Below(256)
 	o.r.Require(head%4 < len(outcomes))
@@ -167,7 +168,7 @@ func (o *outline) picks(slot bool) (count int) {
 	return count
 }
 
-func (o *outline) measurement() {
+func (o *outline) measurement(format int) {
 	head := o.r.Below(256)
 	if head&hasHealth != 0 {
 		o.skip(1)
@@ -181,7 +182,11 @@ func (o *outline) measurement() {
 		if o.r.Uvarint(); form == newAddress {
 			o.r.Bytes()
 		}
-		o.skip(signatureBytes)
+		if o.skip(signatureBytes); format == partsFormat {
+			for range bits.OnesCount(uint(o.r.Below(256))) {
+				o.r.Bytes()
+			}
+		}
 		o.end(randomPiece)
 	case wholeReport:
 		o.r.Bytes()

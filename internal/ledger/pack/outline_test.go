@@ -45,7 +45,9 @@ func varied(tb testing.TB) (bodies [][]byte) {
 		c.Record.Tag, odd.Record.Tag = 0, 0
 		bodies = append(bodies, c.Record.Encode(), odd.Record.Encode())
 	}
-	return bodies
+	carried := colorado.Carried(recordtest.Denver, recordtest.NewHolder(tb, false), nil, nil, func(r *wire.Report) { r.Run++ })
+	record.Decide(carried)
+	return append(bodies, carried.Record.Encode())
 }
 
 func FuzzAnOutlineAgreesWithTheRecord(f *testing.F) {
@@ -66,7 +68,7 @@ func FuzzAnOutlineAgreesWithTheRecord(f *testing.F) {
 }
 
 func TestTheCurrentFormatHasAnOutline(t *testing.T) {
-	require.Equal(t, taggedFormat, record.CurrentFormat, "a record without one is packed whole, which is larger and slower")
+	require.Equal(t, []int{taggedFormat, partsFormat}, []int{record.CurrentFormat, record.CarriedFormat}, "a record without one is packed whole, which is larger and slower")
 }
 
 // A pack keeps its name through a purge.

@@ -50,10 +50,15 @@ func (c Commitment) Opens(number uint64, opening []byte) bool {
 	if len(opening) < BlockSize {
 		return false
 	}
-	node, path := Leaf((*Block)(opening)), opening[BlockSize:]
+	root, whole := c.Climb(Leaf((*Block)(opening)), number, opening[BlockSize:])
+	return whole && root == c.Root
+}
+
+// Climb returns the root to which a path leads from the leaf with that number, and whether the path has the right length.
+func (c Commitment) Climb(node Hash, number uint64, path []byte) (root Hash, whole bool) {
 	for _, position := range c.Siblings(number) {
 		if len(path) < HashSize {
-			return false
+			return root, false
 		}
 		if sibling := (*Hash)(path); position&1 == 0 {
 			node = parent(sibling, &node)
@@ -62,5 +67,5 @@ func (c Commitment) Opens(number uint64, opening []byte) bool {
 		}
 		path = path[HashSize:]
 	}
-	return len(path) == 0 && node == c.Root
+	return node, len(path) == 0
 }

@@ -35,7 +35,7 @@ func Datagrams(conn net.Conn) *Conn {
 	return &Conn{
 		Send: func(packet []byte) { _, _ = conn.Write(packet) },
 		Receive: func() ([]byte, error) {
-			packet := make([]byte, wire.MaxPacket+1)
+			packet := make([]byte, wire.MaxReply+1)
 			n, err := conn.Read(packet)
 			return packet[:n], err
 		},

@@ -42,6 +42,7 @@ type Case struct {
 // scratch is the working memory of one call of Decide.
 type scratch struct {
 	batch   sig.Batch
+	answers sig.Batch     // that one case's reports carry
 	reports []wire.Report // in the order of batch
 	message []byte
 }
@@ -64,9 +65,20 @@ func Decide(cases ...Case) {
 	}
 	signed, reports := s.batch.Check(), s.reports
 	for _, c := range cases {
-		used := c.judge(reports, signed)
-		signed, reports = signed[used:], reports[used:]
+		own := c.screened()
+		c.judge(reports[:own], signed[:own], s.answersHold(&c.Record.Challenge, reports[:own], signed[:own]))
+		signed, reports = signed[own:], reports[own:]
 	}
+}
+
+// screened counts the case's reports whose signatures were queued.
+func (c Case) screened() (count int) {
+	for i := range c.Record.Measurements {
+		if c.Record.Measurements[i].Discard == "" {
+			count++
+		}
+	}
+	return count
 }
 
 // screen returns why measurement i is out of the question, or else queues its signature.
@@ -91,10 +103,10 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 	return ""
 }
 
-// judge decides one case from the front of the screened reports, and returns how many were its own.
-func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
+// judge decides one case from its screened reports.
+func (c Case) judge(reports []wire.Report, signed []bool, answersHold bool) {
 	terms := &c.Record.Challenge
-	noData := false
+	used, noData := 0, false
 	valid := make([]judge.Measurement, 0, api.MaxVerifiers)
 	from := make([]*Measurement, 0, api.MaxVerifiers)
 	for i := range c.Record.Measurements {
@@ -103,7 +115,7 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 			continue
 		}
 		report, listing := reports[used], c.Verifiers[i]
-		w.Discard = discardOf(report, signed[used], terms.Picks[i].Run, terms.Data != nil)
+		w.Discard = discardOf(report, signed[used], terms.Picks[i].Run, terms.Data != nil, answersHold)
 		noData = noData || w.Discard == api.DiscardNoData
 		used++
 		if w.Discard != "" {
@@ -146,7 +158,6 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	if terms.NearKm != nil || terms.HasZones() {
 		c.weigh(result.Zones)
 	}
-	return used
 }
 
 // hasReportsForFigures takes, for each valid report, whether it counts. Since the third rule there are no figures if a lone
@@ -211,7 +222,7 @@ func (rec *Record) signedLimits() decision.Limits {
 	return limits
 }
 
-func discardOf(report wire.Report, signed bool, run uint64, needsData bool) api.Discard {
+func discardOf(report wire.Report, signed bool, run uint64, needsData, answersHold bool) api.Discard {
 	switch {
 	case !signed:
 		return api.DiscardBadSignature
@@ -219,7 +230,9 @@ func discardOf(report wire.Report, signed bool, run uint64, needsData bool) api.
 		return api.DiscardRestarted
 	case report.Status == wire.NoData, needsData && !report.Data:
 		return api.DiscardNoData
-	case report.Status == wire.Measured:
+	case report.Status == wire.Unchecked && !answersHold:
+		return api.DiscardBadAnswers
+	case report.Status.Timed():
 		return ""
 	case report.Status == wire.Stalled:
 		return api.DiscardPaused

@@ -23,7 +23,7 @@ var (
 	discards = []api.Discard{
 		"", api.DiscardMissing, api.DiscardBadSignature, api.DiscardDown, api.DiscardRestarted, api.DiscardPaused,
 		api.DiscardRevoked, api.DiscardSetAside, api.DiscardClockJumped, api.DiscardTooFewAnswers, api.DiscardTooSlow,
-		api.DiscardNoData, api.DiscardNotCalled, api.DiscardLate,
+		api.DiscardNoData, api.DiscardNotCalled, api.DiscardLate, api.DiscardBadAnswers,
 	}
 	decisions = []api.Decision{"", api.DecisionConfirmed, api.DecisionNear, api.DecisionNeither}
 	doubts    = []api.Doubt{
@@ -66,7 +66,7 @@ func (rec *Record) Encode() []byte {
 		return rec.appendOlder(b)
 	}
 	b = rec.appendJudgement(rec.appendMeasurements(b))
-	if rec.Format() == CurrentFormat {
+	if rec.Format() >= CurrentFormat {
 		b = binary.BigEndian.AppendUint16(b, rec.Tag)
 	}
 	return b
@@ -74,22 +74,24 @@ func (rec *Record) Encode() []byte {
 
 // Decode reads what Encode wrote. The result shares memory with body.
 func Decode(body []byte) (_ *Record, err error) {
-	if len(body) > 0 && (body[0] < challenge.FirstFormat || body[0] > CurrentFormat) {
+	if len(body) > 0 && (body[0] < challenge.FirstFormat || body[0] > CarriedFormat) {
 		return nil, fmt.Errorf("record format %d is unknown to this version", body[0])
 	}
 	rec, r := new(Record), codec.NewReader(body)
-	format := r.Below(CurrentFormat + 1)
+	format := r.Below(CarriedFormat + 1)
 	if rec.Challenge, err = challenge.Decode(r.Bytes()); err != nil {
 		return nil, err
 	}
 	r.Require(min(format, challenge.CompactFormat) == rec.Challenge.Format())
+	rec.carries = format == CarriedFormat
+	r.Require(!rec.carries || MayCarry(&rec.Challenge.Terms))
 	if rec.Measurements = make([]Measurement, len(rec.Challenge.Picks)); format < challenge.CompactFormat {
 		rec.readOlder(&r)
 	} else {
 		rec.readMeasurements(&r)
 		rec.readJudgement(&r, format)
 	}
-	if format == CurrentFormat {
+	if format >= CurrentFormat {
 		var tag [2]byte
 		r.Fill(tag[:])
 		rec.Tag = binary.BigEndian.Uint16(tag[:])
@@ -103,7 +105,7 @@ func Decode(body []byte) (_ *Record, err error) {
 
 // isTerse reports whether a judgement leaves out its reason and its distance outside, which CONFIRMED never has.
 func isTerse(format int, outcome api.Outcome) bool {
-	return format == CurrentFormat && outcome == api.Confirmed
+	return format >= CurrentFormat && outcome == api.Confirmed
 }
 
 func (rec *Record) appendJudgement(b []byte) []byte {

@@ -20,8 +20,13 @@ import (
 )
 
 // varied returns decided records that have, between them, every optional field and every form of report.
-func varied(colorado *recordtest.Colorado) map[string]*record.Record {
-	cases := map[string]record.Case{}
+func varied(tb testing.TB, colorado *recordtest.Colorado) map[string]*record.Record {
+	tb.Helper()
+	holder := recordtest.NewHolder(tb, true)
+	cases := map[string]record.Case{
+		"carried":     colorado.Carried(recordtest.Denver, holder, nil, nil, func(r *wire.Report) { r.Run++ }),
+		"bad answers": colorado.Carried(recordtest.Denver, holder, func(r *wire.Report) { r.Carried.Answers[0].Nonce[0]++ }),
+	}
 	for name, edit := range map[string]func(*challenge.Terms){
 		"plain":     func(*challenge.Terms) {},
 		"a device":  withDevice(recordtest.Denver, 0.05),
@@ -58,7 +63,7 @@ func varied(colorado *recordtest.Colorado) map[string]*record.Record {
 }
 
 func TestEncodingKeepsEverything(t *testing.T) {
-	for name, rec := range varied(recordtest.NewColorado(t)) {
+	for name, rec := range varied(t, recordtest.NewColorado(t)) {
 		body := rec.Encode()
 		decoded, err := record.Decode(body)
 		require.NoError(t, err, name)
@@ -95,7 +100,7 @@ func TestEveryFormatGivesTheSameFindingAndEvidence(t *testing.T) {
 
 func TestARebuiltReportVerifiesWithTheStandardLibrary(t *testing.T) {
 	colorado := recordtest.NewColorado(t)
-	saved, err := record.Decode(varied(colorado)["plain"].Encode())
+	saved, err := record.Decode(varied(t, colorado)["plain"].Encode())
 	require.NoError(t, err)
 	for i, w := range saved.Measurements {
 		key, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(colorado.Verifiers[i].Key, "ed25519:"))
@@ -119,7 +124,7 @@ func TestARecordOfSixReportsIsSmallAndHasNoHint(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	colorado := recordtest.NewColorado(f)
-	for _, rec := range varied(colorado) {
+	for _, rec := range varied(f, colorado) {
 		f.Add(rec.Encode())
 	}
 	colorado.Format = 3

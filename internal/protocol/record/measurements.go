@@ -29,13 +29,20 @@ const (
 	wholeReport
 )
 
+// In CarriedFormat, each of those two is followed by a byte that says which further parts it has. Each part has its
+// length, so that packing can pass over it.
+const (
+	hasCarried = 1 << iota
+	endOfParts
+)
+
 // formOf says how report i is stored, given the last address that was.
 func (rec *Record) formOf(i int, last netip.Addr) (form byte, report wire.Report) {
 	if len(rec.Measurements[i].Report) == 0 {
 		return noReport, report
 	}
 	switch report, err := rec.parse(i); {
-	case err != nil, report != rec.usualReport(i, report.RTT, report.Addr, &report.Signature):
+	case err != nil, report != rec.usualReport(i, report.RTT, report.Addr, &report.Signature, report.Carried):
 		return wholeReport, report
 	case report.Addr == last:
 		return sameAddress, report
@@ -45,10 +52,13 @@ func (rec *Record) formOf(i int, last netip.Addr) (form byte, report wire.Report
 }
 
 // usualReport is the report of pick i that has those parts.
-func (rec *Record) usualReport(i int, rtt time.Duration, addr netip.Addr, signature *[sig.Size]byte) wire.Report {
-	pick := &rec.Challenge.Picks[i]
+func (rec *Record) usualReport(i int, rtt time.Duration, addr netip.Addr, signature *[sig.Size]byte, carried *wire.Carried) wire.Report {
+	pick, status := &rec.Challenge.Picks[i], wire.Measured
+	if carried != nil {
+		status = wire.Unchecked
+	}
 	return wire.Report{
-		Verifier: pick.Verifier, Run: pick.Run, Status: wire.Measured, Data: rec.Challenge.Data != nil, RTT: rtt, Addr: addr, Signature: *signature,
+		Verifier: pick.Verifier, Run: pick.Run, Status: status, Data: rec.Challenge.Data != nil, RTT: rtt, Addr: addr, Signature: *signature, Carried: carried,
 	}
 }
 
@@ -71,10 +81,30 @@ func (rec *Record) appendMeasurements(b []byte) []byte {
 			if b = codec.AppendUvarints(b, uint64(report.RTT/time.Microsecond)); form == newAddress {
 				b, last = codec.AppendBytes(b, report.Addr.AsSlice()), report.Addr
 			}
-			b = append(b, report.Signature[:]...)
+			if b = append(b, report.Signature[:]...); rec.carries {
+				b = appendParts(b, &report)
+			}
 		}
 	}
 	return b
+}
+
+func appendParts(b []byte, report *wire.Report) []byte {
+	if b = append(b, codec.Flag(report.Carried != nil, hasCarried)); report.Carried != nil {
+		var buffer [wire.MaxReply]byte
+		b = codec.AppendBytes(b, report.Carried.Append(buffer[:0]))
+	}
+	return b
+}
+
+func readParts(r *codec.Reader) *wire.Carried {
+	if r.Below(endOfParts)&hasCarried == 0 {
+		return nil
+	}
+	part := r.Bytes()
+	carried, size := wire.ReadCarried(part)
+	r.Require(carried != nil && size == len(part))
+	return carried
 }
 
 func (rec *Record) readMeasurements(r *codec.Reader) {
@@ -115,7 +145,11 @@ func (rec *Record) readUsualReport(r *codec.Reader, i int, form byte, last netip
 	}
 	var signature [sig.Size]byte
 	r.Fill(signature[:])
+	var carried *wire.Carried
+	if rec.carries {
+		carried = readParts(r)
+	}
 	name := rec.Challenge.Picks[i].Verifier
 	r.Require(micros <= uint64(wire.MaxRTT/time.Microsecond) && addr.IsValid() && name != "" && len(name) <= wire.MaxName)
-	return rec.usualReport(i, time.Duration(micros)*time.Microsecond, addr, &signature)
+	return rec.usualReport(i, time.Duration(micros)*time.Microsecond, addr, &signature, carried)
 }

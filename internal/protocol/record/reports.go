@@ -33,8 +33,11 @@ func New(terms challenge.Challenge, reports [][]byte) (*Record, error) {
 	return rec, nil
 }
 
-// parse decodes the report of pick i. Outside this package, a report is read through ValidReport.
+// parse decodes the report of pick i, as its record's format knows them. Outside this package, a report is read through ValidReport.
 func (rec *Record) parse(i int) (wire.Report, error) {
+	if !rec.carries && wire.StatusOf(rec.Measurements[i].Report) == wire.Unchecked {
+		return wire.Report{}, wire.ErrMalformed
+	}
 	return wire.ParseReportFrom(rec.Measurements[i].Report, rec.Challenge.Picks[i].Verifier)
 }
 
@@ -46,5 +49,5 @@ func (w *Measurement) validReport(likely string) (report wire.Report, valid bool
 		return report, false
 	}
 	report, err := wire.ParseReportFrom(w.Report, likely)
-	return report, err == nil && report.Status == wire.Measured
+	return report, err == nil && report.Status.Timed()
 }

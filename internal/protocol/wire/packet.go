@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/dataproof"
 )
@@ -32,7 +33,7 @@ const (
 	// HeaderSize is the length of the version, kind and challenge id, with
 	// which every packet starts.
 	HeaderSize = 2 + len(ChallengeID{})
-	// MaxPacket is the length of a hello, which is padded so that no reply is
+	// MaxPacket is the length of a hello, which is padded so that no reply to one is
 	// longer: a verifier is then no use as an amplifier.
 	MaxPacket = 192
 )
@@ -56,8 +57,8 @@ func AppendKeep(b []byte, id ChallengeID, life time.Duration) []byte {
 const (
 	statusShift = 6
 	stopBit     = 1 << 7
-	// statusFlag is in the byte that follows a hello's commitment.
-	statusFlag = 1
+	// These are in the byte that follows a hello's commitment.
+	statusFlag, uncheckedFlag = 1, 2
 )
 
 // Progress is the status on a probe: how the answers so far compare with the round trip that the pass needs. It is
@@ -159,6 +160,7 @@ type Packet struct {
 	Pass       []byte         // hello; PassSize bytes
 	Wanted     uint8          // hello; how many probes the prover would like, or 0
 	WantStatus bool           // hello; the prover can read a probe's Progress
+	MayCarry   bool           // hello; the prover can take an Unchecked report
 	Progress   Progress       // probe
 	Stop       bool           // answer; the prover wants no more probes
 	Number     uint8          // probe, answer and opening; from 1 to MaxWanted
@@ -182,9 +184,7 @@ func (p *Packet) Append(b []byte) []byte {
 		b = append(append(append(b, p.SubjectKey[:]...), p.Pass...), p.Wanted)
 		var padding [MaxPacket]byte
 		b = append(append(b, p.Data...), padding[min(len(p.Data), dataproof.CommitmentSize):dataproof.CommitmentSize]...)
-		if p.WantStatus {
-			b = append(b, statusFlag)
-		}
+		b = append(b, codec.Flag(p.WantStatus, statusFlag)|codec.Flag(p.MayCarry, uncheckedFlag))
 		b = append(b, padding[min(len(b)-start, MaxPacket):]...)
 	case KindProbe:
 		if b = append(append(b, byte(p.Progress)<<statusShift|p.Number), p.Nonce[:]...); p.Blocks > 0 {
@@ -208,9 +208,20 @@ func (p *Packet) Append(b []byte) []byte {
 	return b
 }
 
+// longest returns the greatest length of a packet that begins like b, which has more than a header.
+func longest(b []byte) int {
+	switch {
+	case Kind(b[1]) == KindOpening:
+		return MaxOpening
+	case Kind(b[1]) == KindReport && StatusOf(b[HeaderSize:]) == Unchecked:
+		return MaxReply
+	}
+	return MaxPacket
+}
+
 // ParsePacket decodes a packet. Its Pass, Report and Data are parts of b.
 func ParsePacket(b []byte) (Packet, error) {
-	if len(b) <= HeaderSize || len(b) > MaxPacket && (Kind(b[1]) != KindOpening || len(b) > MaxOpening) {
+	if len(b) <= HeaderSize || len(b) > longest(b) {
 		return Packet{}, ErrMalformed
 	}
 	if b[0] != Version {
@@ -234,7 +245,8 @@ func ParsePacket(b []byte) (Packet, error) {
 		if p.Wanted = rest[0]; [dataproof.CommitmentSize]byte(rest[1:]) != [dataproof.CommitmentSize]byte{} {
 			p.Data = rest[1:][:dataproof.CommitmentSize]
 		}
-		p.WantStatus = rest[1+dataproof.CommitmentSize]&statusFlag != 0
+		flags := rest[1+dataproof.CommitmentSize]
+		p.WantStatus, p.MayCarry = flags&statusFlag != 0, flags&uncheckedFlag != 0
 	case p.Kind == KindProbe && len(body) == probeSize && numbered:
 		p.Number, p.Nonce = number, Nonce(body[1:])
 	case p.Kind == KindProbe && len(body) == probeSize+1 && numbered && body[probeSize]-1 < dataproof.MaxSampled:

@@ -14,7 +14,8 @@ const (
 	passTagSize   = 16
 	priorityFlag  = 1
 	dataFlag      = 2
-	countFlag     = 4
+	countFlag     = 4 // only with dataFlag
+	carryFlag     = 4 // only without it
 	deadlineFlag  = 8
 	formShift     = 4 // the key's form is above those flags
 	testFlag      = 128
@@ -45,6 +46,8 @@ type Pass struct {
 	Data bool
 	// Count has a proof of data count its slow answers, which are those that take longer than Needed.
 	Count bool
+	// Carry allows an Unchecked report. It has no effect with Data.
+	Carry bool
 	// SignDeadline has the report's signature cover Deadline too. See AppendSigned.
 	SignDeadline bool
 	// Test marks a coordinator's own test, whose report is never submitted for a verdict. It needs cluster version 2.
@@ -87,8 +90,11 @@ func (i *PassIssuer) Issue(p Pass) []byte {
 	if p.Data {
 		b[0] |= dataFlag
 	}
-	if p.Count {
+	if p.Count && p.Data {
 		b[0] |= countFlag
+	}
+	if p.Carry && !p.Data {
+		b[0] |= carryFlag
 	}
 	if p.SignDeadline {
 		b[0] |= deadlineFlag
@@ -118,7 +124,8 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 		Deadline:     time.Duration(times>>neededBits) * time.Millisecond,
 		Priority:     b[0]&priorityFlag != 0,
 		Data:         b[0]&dataFlag != 0,
-		Count:        b[0]&countFlag != 0,
+		Count:        b[0]&(dataFlag|countFlag) == dataFlag|countFlag,
+		Carry:        b[0]&(dataFlag|carryFlag) == carryFlag,
 		SignDeadline: b[0]&deadlineFlag != 0,
 		Test:         b[0]&testFlag != 0,
 		Needed:       time.Duration(times&mostNeeded) * time.Microsecond,

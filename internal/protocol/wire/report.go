@@ -15,7 +15,7 @@ import (
 const (
 	// MaxName is the longest name that a verifier can have, in bytes.
 	MaxName = 64
-	// MaxReport is the length of the longest report.
+	// MaxReport is the length of the longest report that carries no answers.
 	MaxReport = 2 + 8 + 4 + 5 + 1 + 16 + 1 + MaxName + sig.Size
 	// MaxRTT is the longest round trip that a report can hold, over an hour.
 	MaxRTT = math.MaxUint32 * time.Microsecond
@@ -24,7 +24,7 @@ const (
 // Status says how an exchange ended.
 type Status uint8
 
-// The statuses. Only a Measured report has a round trip.
+// The statuses. Only Measured and Unchecked reports have a round trip.
 const (
 	// Measured means that at least two answers were valid.
 	Measured Status = iota + 1
@@ -36,7 +36,21 @@ const (
 	TooFewAnswers
 	// NoData means that the answers were not shown to come from the committed data.
 	NoData
+	// Unchecked means that the verifier was too busy to check the answers, and the report carries them. Its round trip
+	// proves nothing until both are found valid, which only the judge does.
+	Unchecked
 )
+
+// Timed reports whether the report has a round trip. It is for provers, which need not doubt their own answers.
+func (s Status) Timed() bool { return s == Measured || s == Unchecked }
+
+// StatusOf returns what an encoded report claims, without decoding the rest.
+func StatusOf(report []byte) Status {
+	if len(report) < 2 {
+		return 0
+	}
+	return Status(report[1])
+}
 
 // String returns the status as a word for logs and metrics.
 func (s Status) String() string {
@@ -51,6 +65,8 @@ func (s Status) String() string {
 		return "too_few_answers"
 	case NoData:
 		return "no_data"
+	case Unchecked:
+		return "unchecked"
 	}
 	return "unknown"
 }
@@ -73,12 +89,17 @@ type Report struct {
 	Addr netip.Addr
 	// Signature is the verifier's signature of AppendSigned.
 	Signature [sig.Size]byte
+	// Carried is set if and only if the status is Unchecked.
+	Carried *Carried
 }
 
 // Append appends the encoded report to b. The bytes omit the challenge and the
 // subject's key, which whoever checks the signature must already know.
 func (r Report) Append(b []byte) []byte {
-	return append(r.appendBody(b), r.Signature[:]...)
+	if b = append(r.appendBody(b), r.Signature[:]...); r.Status == Unchecked {
+		return r.Carried.Append(b)
+	}
+	return b
 }
 
 // AppendSigned appends the message that the report's signature covers.
@@ -88,6 +109,9 @@ func (r Report) AppendSigned(b []byte, challenge ChallengeID, subject sig.Public
 
 // AppendSignedOver is AppendSigned for a challenge that may name a commitment.
 func (r Report) AppendSignedOver(b []byte, challenge ChallengeID, subject sig.PublicKey, data *dataproof.Commitment) []byte {
+	if r.Status == Unchecked {
+		return r.Carried.appendSigned(b, r.Leaf(challenge, subject))
+	}
 	if r.Data && data != nil {
 		b = data.Append(append(b, "regioncheck report v2\x00"...))
 	} else {
@@ -132,8 +156,13 @@ func ParseReportFrom(b []byte, likely string) (Report, error) {
 	s := cryptobyte.String(b)
 	ok := s.Skip(1) && s.ReadUint8((*uint8)(&r.Status)) && s.ReadUint64(&r.Run) && s.ReadUint32(&micros) &&
 		(b[0] != CountVersion || s.ReadUint32(&limit) && limit > 0 && s.ReadUint8(&r.Slow)) &&
-		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name) && s.CopyBytes(r.Signature[:]) && s.Empty()
-	if !ok || r.Status < Measured || r.Status > NoData || len(name) == 0 || len(name) > MaxName {
+		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name) && s.CopyBytes(r.Signature[:])
+	if ok && r.Status == Unchecked {
+		var size int
+		r.Carried, size = ReadCarried(s)
+		ok = r.Carried != nil && b[0] == Version && s.Skip(size)
+	}
+	if !ok || !s.Empty() || r.Status < Measured || r.Status > Unchecked || len(name) == 0 || len(name) > MaxName {
 		return Report{}, ErrMalformed
 	}
 	r.Data, r.Limit = b[0] != Version, time.Duration(limit)*time.Microsecond

@@ -64,6 +64,7 @@ func vectors() map[string][]byte {
 		"report_signed": reportSigned,
 		"report":        report.Append(nil),
 		"report_packet": packet(wire.Packet{Kind: wire.KindReport, Report: report.Append(nil)}),
+		"unchecked":     together(2, verifier, "192.0.2.7")[0].Append(nil),
 		"refusal":       packet(wire.Packet{Kind: wire.KindRefusal, Refusal: wire.Busy}),
 	}
 }

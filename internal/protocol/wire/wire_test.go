@@ -40,6 +40,7 @@ func FuzzParsePacket(f *testing.F) {
 
 func FuzzParseReport(f *testing.F) {
 	f.Add(vectors()["report"])
+	f.Add(vectors()["unchecked"])
 	f.Add(longestReport().Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if r, err := wire.ParseReport(b); err == nil {

@@ -29,14 +29,14 @@ func (l Liar) Help(c *Cheater, fleet *link.Fleet, challenge *api.Challenge, subm
 	for _, s := range submissions {
 		all = append(all, parse(s.Reports)...)
 	}
-	i := slices.IndexFunc(all, func(r wire.Report) bool { return own(r) && r.Status == wire.Measured })
+	i := slices.IndexFunc(all, func(r wire.Report) bool { return own(r) && r.Status.Timed() })
 	if i < 0 {
 		return false
 	}
 	for j := range submissions {
 		reports := append(slices.DeleteFunc(parse(submissions[j].Reports), own), all[i])
 		lie := &reports[len(reports)-1]
-		lie.RTT = c.shortestFit(fleet, reports)
+		lie.Status, lie.RTT = wire.Measured, c.shortestFit(fleet, reports) // It vouches for answers that it would have carried.
 		lie.Signature = l.Key.Sign(lie.AppendSignedOver(nil, id, subject.Bytes, &link.Data().Commitment))
 		submissions[j].Reports = encode(reports)
 	}
@@ -50,7 +50,7 @@ func (c *Cheater) shortestFit(fleet *link.Fleet, reports []wire.Report) time.Dur
 	r, _ := world.Region(c.Region) // New has found it
 	in := judge.Input{Region: r, Speed: judge.DefaultSpeed / c.Slow, Policy: api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}}
 	for _, report := range reports {
-		if v := fleet.Find(report.Verifier); v != nil && report.Status == wire.Measured {
+		if v := fleet.Find(report.Verifier); v != nil && report.Status.Timed() {
 			in.Valid = append(in.Valid, judge.Measurement{Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm, RTT: report.RTT})
 		}
 	}

@@ -32,6 +32,7 @@ type options struct {
 	rate, p256, bad     float64
 	warm, span          time.Duration
 	profiles            string
+	carry               bool
 }
 
 // Command returns `regionlab verifier`.
@@ -56,6 +57,7 @@ the verifier added to the round trips. It fails if a report is wrong, or a round
 	flags.IntVar(&o.crowds, "threads", 3, "threads that play provers")
 	flags.Float64Var(&o.p256, "p256", 0, "the `share` of provers with P-256 keys")
 	flags.Float64Var(&o.bad, "bad", 0, "the `share` of provers whose signatures are wrong")
+	flags.BoolVar(&o.carry, "carry", true, "let a full verifier leave answers unchecked, as coordinators with room do")
 	flags.DurationVar(&o.warm, "warm", 32*time.Second, "how long to play before counting; a verifier remembers each pass for 30 s")
 	flags.DurationVar(&o.span, "span", 5*time.Second, "how long to count")
 	flags.StringVar(&o.profiles, "profiles", "", "`folder` for the verifier's CPU profile, which is taken after the count")

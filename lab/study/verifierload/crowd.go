@@ -136,10 +136,10 @@ func (c *crowd) begin(now time.Duration) {
 		if !up {
 			continue
 		}
-		lease.KeyForm = v.holder.key.Form
+		lease.KeyForm, lease.Carry = v.holder.key.Form, c.carry
 		priority := c.rate == 0 // A closed loop would otherwise spin on refusals.
 		pass := lease.Pass(v.id, v.holder.key.Bytes, priority, 0, api.ChallengeLife)
-		hello := wire.Packet{Kind: wire.KindHello, Challenge: v.id, SubjectKey: v.holder.key.Bytes, Pass: pass}
+		hello := wire.Packet{Kind: wire.KindHello, Challenge: v.id, SubjectKey: v.holder.key.Bytes, Pass: pass, MayCarry: true}
 		hellos = append(hellos, stamp.Datagram{Path: stamp.Path{Remote: c.verifier.addr}, Data: hello.Append(make([]byte, 0, wire.MaxPacket))})
 	}
 	c.socket.Write(hellos)

@@ -21,7 +21,7 @@ const probe = vector("probe");
 test("the packets that are sent are the protocol's vectors", () => {
   const [d, x] = [vector("subject_seed"), vector("subject_key")].map((bytes) => Buffer.from(bytes).toString("base64url"));
   const key = createPrivateKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", d, x } });
-  assert.deepEqual(wire.hello(vector("subject_key"), vector("pass")), vector("hello").with(83, 32).with(116, 1), "it wants 32 probes, and their status");
+  assert.deepEqual(wire.hello(vector("subject_key"), vector("pass")), vector("hello").with(83, 32).with(116, 3), "it wants 32 probes and their status, and takes an unchecked report");
   assert.deepEqual(wire.signed(probe), vector("answer_signed"));
   assert.deepEqual(wire.answer(probe, new Uint8Array(sign(null, wire.signed(probe), key)), false), vector("answer"));
 });
@@ -29,6 +29,8 @@ test("the packets that are sent are the protocol's vectors", () => {
 test("the protocol's vectors are read", () => {
   assert.deepEqual(wire.parse(probe), { kind: "probe", number: 2, status: 0 });
   assert.deepEqual(wire.parse(vector("report_packet")), { kind: "report", report: vector("report"), measured: true, address: "192.0.2.7" });
+  const unchecked = new Uint8Array([...vector("report_packet").subarray(0, 26), ...vector("unchecked")]);
+  assert.deepEqual(wire.parse(unchecked), { kind: "report", report: vector("unchecked"), measured: true, address: "192.0.2.7" });
   assert.deepEqual(wire.parse(vector("refusal")), { kind: "refusal" });
 });
 

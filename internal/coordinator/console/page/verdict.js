@@ -8,6 +8,7 @@ const discards = {
   missing: "no report",
   bad_signature: "bad signature",
   too_few_answers: "too few answers",
+  bad_answers: "bad answers",
   no_data: "data not proven",
   too_slow: "too slow",
   clock_jumped: "its clock jumped",

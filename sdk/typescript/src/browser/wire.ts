@@ -15,6 +15,7 @@ const headerSize = 26;
 const helloSize = 192;
 const helloFlagsAt = 116;
 const wantsStatus = 1;
+const takesUnchecked = 2;
 const stopBit = 0x80;
 const numberBits = 6;
 const numberMask = (1 << numberBits) - 1;
@@ -29,6 +30,9 @@ const addressAt = 14;
 const leastReportSize = 111;
 const mostReportSize = 186;
 const statusMeasured = 1;
+/** Such a report has a round trip too, and carries the answers for the service to check. */
+const statusUnchecked = 6;
+const mostUncheckedSize = mostReportSize + 233;
 const answerPurpose = new TextEncoder().encode("regioncheck answer v1\0");
 
 export interface Probe {
@@ -68,7 +72,7 @@ export class Wire {
   hello(subjectKey: Bytes, pass: Bytes, probes = maxProbes): Bytes {
     const packet = new Uint8Array(helloSize);
     packet.set(concat([version, kinds.hello], this.#challenge, subjectKey, pass, [probes]));
-    packet[helloFlagsAt] = wantsStatus;
+    packet[helloFlagsAt] = wantsStatus | takesUnchecked;
     return packet;
   }
 
@@ -96,10 +100,11 @@ export class Wire {
     if (packet[1] === kinds.probe && packet.length === probeSize && number >= 1 && number <= maxProbes) {
       return { kind: "probe", number, status: first >> numberBits };
     }
-    if (packet[1] === kinds.report && packet.length >= leastReportSize && packet.length <= mostReportSize) {
+    const unchecked = packet[headerSize + 1] === statusUnchecked;
+    if (packet[1] === kinds.report && packet.length >= leastReportSize && packet.length <= (unchecked ? mostUncheckedSize : mostReportSize)) {
       const body = packet.subarray(headerSize);
       const address = body.subarray(addressAt + 1, addressAt + 1 + (body[addressAt] ?? 0)).join(".");
-      return { kind: "report", report: body, measured: body[1] === statusMeasured, address };
+      return { kind: "report", report: body, measured: unchecked || body[1] === statusMeasured, address };
     }
     if (packet[1] === kinds.keep && packet.length === keepSize) return { kind: "keep", seconds: (first << 8) | (packet[headerSize + 1] ?? 0) };
     return packet[1] === kinds.refusal && packet.length === refusalSize ? { kind: "refusal" } : undefined;

@@ -1,0 +1,70 @@
+package coordinator
+
+// A full verifier may leave answers for the judge to check, if the pass allows it. See journal/small-verifiers.md.
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
+)
+
+const (
+	// Every carryStep, the share of checks that may not carry rises by carryFall if the cores or the ledger are under
+	// carryPressure or more, and otherwise falls by carryRise. The shares are in thousandths.
+	carryStep            = 50 * time.Millisecond
+	carryPressure        = 1
+	carryFall, carryRise = 20, 20
+)
+
+// carrying decides which checks' passes allow carried answers: all while there is room for them, and else ever fewer. To
+// stop at once would flood the verifiers, whose refusals would then make room, and so on. It is safe for concurrent use.
+type carrying struct {
+	barred atomic.Int64 // thousandths
+
+	mu   sync.Mutex
+	next time.Time
+}
+
+func (s *carrying) allows(now time.Time, pressure func() float64) bool {
+	if s.mu.TryLock() {
+		if late := now.Sub(s.next); late >= 0 {
+			change := int64(carryFall)
+			if pressure() < carryPressure {
+				change = -carryRise * int64(1+min(late, time.Minute)/carryStep)
+			}
+			s.barred.Store(min(max(s.barred.Load()+change, 0), 1000))
+			s.next = now.Add(carryStep)
+		}
+		s.mu.Unlock()
+	}
+	return rand.Int64N(1000) >= s.barred.Load()
+}
+
+// mayCarry reports whether a new challenge's passes allow carried answers. A watched server's never do, since its single
+// reports are evidence, and one bad answer costs all that are carried.
+func (c *Coordinator) mayCarry(terms *challenge.Terms) bool {
+	return !isServer(terms.Context) && record.MayCarry(terms) && record.CarryFeature.On(c.Catalog.Snapshot().Version()) &&
+		c.carrying.allows(time.Now(), c.pressure)
+}
+
+func (c *Coordinator) pressure() float64 {
+	return max(c.admission.Load(admit.CoordinatorBusy).Pressure, c.admission.Load(admit.LedgerBusy).Pressure)
+}
+
+// acceptCarried gives a record the format that its reports need.
+func (c *Coordinator) acceptCarried(rec *record.Record) error {
+	if !rec.HasUnchecked() || isServer(rec.Challenge.Context) {
+		return nil
+	}
+	if !record.CarryFeature.On(c.Catalog.Snapshot().Version()) { // The challenge's coordinator may have heard of it first.
+		return web.Unavailable("a report carries its answers, which needs cluster version 4")
+	}
+	rec.UseCarriedFormat()
+	return nil
+}

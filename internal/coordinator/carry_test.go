@@ -1,0 +1,99 @@
+package coordinator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/protocol/wire"
+)
+
+// carried returns whether the passes allow carried answers, and a submission from Denver in which every report has them.
+func (r *rig) carried(context string, relayed bool) (allowed bool, _ *api.Submission) {
+	r.t.Helper()
+	holder := recordtest.NewHolder(r.t, false)
+	r.wait(time.Second)
+	issued, err := r.Issue(r.t.Context(), northline, &api.Ask{
+		Region: "US-CO", Subject: "ann", SubjectKey: holder.Key.String(), Hint: (*api.Point)(&recordtest.Denver), Context: context,
+	})
+	require.NoError(r.t, err)
+	terms, err := challenge.Open(issued.Token, r.Keys.SealKey)
+	require.NoError(r.t, err)
+	pass, ok := wire.NewPassIssuer(wire.PassKey{}).Open(&wire.Packet{Challenge: terms.ID, SubjectKey: terms.SubjectKey, Pass: issued.Verifiers[0].Pass}, 1)
+	require.True(r.t, ok)
+	if relayed {
+		holder = recordtest.NewHolder(r.t, false)
+	}
+	submission := &api.Submission{Token: issued.Token, WithEvidence: true}
+	for i := range r.colorado.Verifiers {
+		submission.Reports = append(submission.Reports, r.colorado.Sign(i, &terms, holder.Carrying(terms.ID, r.colorado.Report(i, recordtest.Denver))))
+	}
+	return pass.Carry, submission
+}
+
+func TestCarryingBeginsWithClusterVersion4(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := catalogtest.NewAt(version.V3)
+		r := newRigOn(t, store)
+		allowed, early := r.carried("", false)
+		assert.False(t, allowed)
+		r.requireUnavailable(early)
+
+		store.Finish()
+		allowed, honest := r.carried("", false)
+		assert.True(t, allowed)
+		verdict := r.submit(honest)
+		assert.Equal(t, []any{api.Confirmed, api.CarriedRule}, []any{verdict.Outcome, verdict.Rule})
+		assert.Equal(t, api.CurrentRule, r.submit(r.measure()).Rule)
+	})
+}
+
+func TestARelayGetsNothingFromCarriedAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, relayed := r.carried("", true)
+		verdict := r.submit(relayed)
+		assert.Equal(t, []any{api.Inconclusive, api.DiscardBadAnswers}, []any{verdict.Outcome, verdict.Evidence.Measurements[0].Reason})
+		assert.Nil(t, verdict.Within)
+	})
+}
+
+// Any other label would pass for a fault of the verifier, and excuse the server.
+func TestAWatchedServersCarriedReportHasABadSignature(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		allowed, submission := r.carried(api.ServerContext+"db-1", true)
+		assert.False(t, allowed)
+		assert.Equal(t, api.DiscardBadSignature, r.submit(submission).Evidence.Measurements[0].Reason)
+	})
+}
+
+func TestEverFewerChecksMayCarryWhileThereIsNoRoom(t *testing.T) {
+	var s carrying
+	now := time.Now()
+	allowedAfter := func(span time.Duration, pressure float64) (count int) {
+		allows := func() bool { return s.allows(now, func() float64 { return pressure }) }
+		for end := now.Add(span); now.Before(end); now = now.Add(time.Millisecond) {
+			allows()
+		}
+		for range 1000 {
+			if allows() {
+				count++
+			}
+		}
+		return count
+	}
+	assert.Equal(t, 1000, allowedAfter(time.Second, carryPressure/2.0))
+	assert.InDelta(t, 600, allowedAfter(time.Second, carryPressure), 150)
+	assert.Zero(t, allowedAfter(2*time.Second, carryPressure))
+	now = now.Add(10 * time.Second)
+	assert.Equal(t, 1000, allowedAfter(0, 0))
+}

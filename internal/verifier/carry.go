@@ -1,0 +1,102 @@
+package verifier
+
+// A verifier that would otherwise fall behind leaves answers for the judge to check, since coordinators can be added and it
+// cannot. That costs them time and bytes, so it leaves only as many as it must. See journal/small-verifiers.md.
+
+import (
+	"time"
+
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/protocol/wire"
+)
+
+const (
+	// carryLoad is the load that a verifier keeps to by carrying. The rest is for bursts.
+	carryLoad = 0.75
+	// Under leastCarryLoad, a debt comes of a burst or a hiccup that will pass by itself.
+	leastCarryLoad = 0.5
+	// A P-256 key's answers are carried at a smaller debt, since they save four times as much for the same bytes.
+	p256Debt, edwardsDebt = time.Millisecond, 3 * time.Millisecond
+	// mostDebt ends the carrying soon after the load has fallen.
+	mostDebt = 6 * time.Millisecond
+	// shelfSize is how many of the latest unchecked reports can be sent again: 2 s of one core's, in 15 MB.
+	shelfSize = 1 << 16
+)
+
+// A debt is how far the verifier would be behind, if it had only carryLoad of its cores.
+type debt struct{ owed, at time.Duration }
+
+func (d *debt) repay(now time.Duration) {
+	d.owed = min(max(d.owed-time.Duration(carryLoad*float64(now-d.at)), 0), mostDebt)
+	d.at = now
+}
+
+// tooBusyToCheck reports whether to carry the answers of such a key now.
+func (l *load) tooBusyToCheck(form sig.Form) bool {
+	limit := edwardsDebt
+	if form.IsP256() {
+		limit = p256Debt
+	}
+	return l.alwaysCarry || l.debt.owed > limit && l.busy() > leastCarryLoad
+}
+
+// leaveUnchecked takes the answers fastest first. If the first two are valid, the second is the bound.
+func (x *exchange) leaveUnchecked(answers []probe) {
+	x.outcome.status, x.outcome.rtt = wire.Unchecked, answers[1].trip()
+	for i := range x.carried.Answers {
+		x.carried.Answers[i] = wire.Answer{Nonce: answers[i].nonce, Signature: answers[i].signature}
+	}
+}
+
+// gather has an unchecked report share a signature with others of its account.
+func (s *settler) gather(x *exchange) {
+	if len(s.together) == wire.MaxTogether || len(s.together) > 0 && x.account != s.together[0].account {
+		s.signTogether()
+	}
+	s.together = append(s.together, x)
+}
+
+func (s *settler) signTogether() {
+	n := len(s.together)
+	if n == 0 {
+		return
+	}
+	var leaves [wire.MaxTogether]dataproof.Hash
+	var carried [wire.MaxTogether]*wire.Carried
+	a := s.together[0].account
+	for i, x := range s.together {
+		report := x.outcome.report(a.name, a.run, &x.carried)
+		leaves[i], carried[i] = report.Leaf(x.pass.Challenge, x.pass.SubjectKey), &x.carried
+	}
+	s.message = wire.AppendTogether(s.message[:0], leaves[:n], carried[:n])
+	signature := a.signer.Sign(s.message)
+	for _, x := range s.together {
+		x.outcome.signature = signature
+	}
+	s.together = s.together[:0]
+}
+
+// A shelf keeps the latest carried answers, for reports that were lost. They are too long to keep until their passes expire.
+type shelf struct {
+	ring  []wire.Carried
+	count uint32
+}
+
+// put returns the number for get.
+func (s *shelf) put(c *wire.Carried) uint32 {
+	if s.ring == nil {
+		s.ring = make([]wire.Carried, shelfSize)
+	}
+	s.count++
+	s.ring[s.count%shelfSize] = *c
+	return s.count
+}
+
+// get returns nil if a later one has taken that one's place.
+func (s *shelf) get(number uint32) *wire.Carried {
+	if s.count-number >= shelfSize {
+		return nil
+	}
+	return &s.ring[number%shelfSize]
+}

@@ -1,0 +1,5 @@
+//go:build !alwayscarry
+
+package verifier
+
+const alwaysCarry = false
