@@ -77,8 +77,15 @@ Three tests of serving slots had gone with the excuses' files, though their code
 
 The mark is a spell of no length, because 0.7.0 keeps spells and could read no new field. Comparing the counted slots with the row's length would have needed no mark, but would have changed days in which 0.7.0 excused slots.
 
-Two cases are left, both only read. A server with no witnesses is judged by the nearest two picks, and a second ask can change the picks while a verifier fails. Calling all such slots unclean would cost every server its first slot.
-And at an interval under 2 minutes a challenge outlives its slot, so a host can choose the next slot's witnesses after it has seen their reports. Witnesses would have to be older than the slot's moment.
+Two more cases were first only read, and then shown by tests. Both let the host choose who judges a slot after it has seen the reports.
+
+| Case | Shown | Cure | Rejected |
+|---|---|---|---|
+| At an interval under 2 minutes a challenge outlives its slot. The host holds a CONFIRMED, sees the next slot's reports, and then submits the subset that makes its lucky verifier an anchor | Any of 6 verifiers could make the slot clean | A CONFIRMED that is saved after its slot has ended names no witnesses. It needs no stored field, and an honest server loses nothing | Storing when the witnesses were named, and spoiling the slots that began earlier: a slow honest server would lose slots |
+| A server with no witnesses was judged by the nearest two picks, and picks differ between coordinators and asks | Its first slot was clean, by whoever was nearest in that challenge | Without witnesses no slot is clean | Requiring both of the nearest: with a chance p at each verifier, two of three is under the 2p − p² that the bound assumes, but two of four is not (0.996 against 0.99 at p = 0.9). The nearest two in the catalog: a second fold could see another catalog |
+
+The second costs each server one slot at each site, which is 150 s of confirmed time by default. A first hour's bound is 1.1% in place of 0.8%.
+A CONFIRMED with no anchor used to clear the witnesses, and now leaves them. The model of the rules was given the same condition, from the history alone.
 
 ## Outside
 

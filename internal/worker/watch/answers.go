@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/record"
@@ -32,23 +30,6 @@ func answersOf(rec *record.Record, momentMs int64) *state.Answers {
 		answers.Anchors = bestAnchors(rec)
 	}
 	return answers
-}
-
-// nearestOf returns the two verifiers nearest to a site, of those that were picked for a slot.
-func nearestOf(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record) (nearest state.Witnesses, _ error) {
-	var names []string
-	km := map[string]float64{}
-	for i, pick := range rec.Challenge.Picks {
-		listing, err := listingOf(snapshot, rec, i)
-		if err != nil {
-			return nearest, err
-		}
-		names = append(names, pick.Verifier)
-		km[pick.Verifier] = geo.DistanceKm(site, geo.Point(listing.Position))
-	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(km[a], km[b]) })
-	copy(nearest[:], names)
-	return nearest, nil
 }
 
 func countingReport(m record.Measurement) (wire.Report, bool) {

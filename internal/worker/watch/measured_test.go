@@ -16,8 +16,8 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
-	"regioncheck/internal/geo"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/worker/watch/state"
@@ -211,7 +211,7 @@ func TestNothingNewIsStoredUntilTheUpgradeIsFinished(t *testing.T) {
 	fromMs := r.NowMs()
 	r.enrol("db")
 	r.setData("db", commitment(1).String())
-	r.slots(3, 0)
+	r.slots(1+3, 0) // The first only names the witnesses.
 	r.slots(6, 4)
 	r.serve(5 * interval)
 	before := r.stated("", fromMs)
@@ -361,18 +361,21 @@ func TestWithdrawingABorderLeavesWhatAStatementSaysOfIt(t *testing.T) {
 	assert.Equal(t, before, r.stated("", fromMs).Borders)
 }
 
-func TestOneLyingWitnessGivesNoBoundToAServerThatIsNeverConfirmed(t *testing.T) {
+func TestOneLyingWitnessGivesNoBoundToARowThatIsNeverConfirmed(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
 	r.enrol("db")
 	r.setData("db", commitment(1).String())
+	r.answerSlot(r.anchoredAt(1))
+	r.change("db", api.ServerChange{IntervalSeconds: 62})
 	for slot := range 60 {
 		away := r.slotWithOneClean(slot % len(r.colorado.Verifiers))
 		away.access = 20 * time.Millisecond
 		r.enterSlot()
 		require.Equal(t, api.Inconclusive, r.check("db", away))
 	}
-	sampling := r.stated("", fromMs).Servers[0].Sampling
+	rows := r.stated("", fromMs).Servers
+	sampling := rows[len(rows)-1].Sampling
 	require.Positive(t, sampling.Clean)
 	assert.Equal(t, 100, sampling.UnnoticedPercent)
 }
@@ -386,22 +389,6 @@ func TestALongerIntervalBringsNoCheckBack(t *testing.T) {
 	r.change("a", api.ServerChange{IntervalSeconds: 3600})
 	r.serve(interval)
 	assert.Equal(t, 2*interval.Milliseconds(), r.stated("", fromMs).StateMs[api.StateUnprovable])
-}
-
-func TestOnlyTheNearestVerifiersJudgeTheSlotOfAServerWithNoWitnesses(t *testing.T) {
-	var km []float64
-	for _, v := range newRig(t).colorado.Verifiers {
-		km = append(km, geo.DistanceKm(geo.Point(denver.Position), geo.Point(v.Position)))
-	}
-	for lucky := range km {
-		r := newRig(t)
-		fromMs := r.NowMs()
-		r.enrol("db")
-		r.setData("db", commitment(1).String())
-		r.answerSlot(r.slotWithOneClean(lucky))
-		r.skip(time.Second)
-		assert.Equal(t, km[lucky] <= slices.Sorted(slices.Values(km))[1], r.stated("", fromMs).Servers[0].Sampling.Clean == 1, lucky)
-	}
 }
 
 // slotWithOneClean has slow answers at every other verifier.
@@ -418,7 +405,7 @@ func (r *rig) slotWithOneClean(verifier int) attempt {
 
 func TestNoVerifierStandsInForOneThatHasFailedByTheSubmission(t *testing.T) {
 	// judges returns the verifiers that can make a slot clean while one is down.
-	judges := func(confirmedBefore, down int) (found []int) {
+	judges := func(down int) (found []int) {
 		for lucky := range newRig(t).colorado.Verifiers {
 			r := newRig(t)
 			fromMs := r.NowMs()
@@ -426,26 +413,22 @@ func TestNoVerifierStandsInForOneThatHasFailedByTheSubmission(t *testing.T) {
 			r.setData("db", commitment(1).String())
 			anchored := r.slot(0)
 			anchored.lie = func(_ int, report *wire.Report) { report.Data, report.Limit = true, time.Second }
-			for range confirmedBefore {
-				r.answerSlot(anchored)
-			}
+			r.answerSlot(anchored)
 			a := r.slotWithOneClean(lucky)
 			if down >= 0 {
 				a.lost = append(make([]api.Discard, down), api.DiscardDown)
 			}
 			r.answerSlot(a)
 			r.skip(time.Second)
-			if r.stated("", fromMs).Servers[0].Sampling.Clean > confirmedBefore {
+			if r.stated("", fromMs).Servers[0].Sampling.Clean > 0 {
 				found = append(found, lucky)
 			}
 		}
 		return found
 	}
-	for confirmedBefore := range 2 {
-		fixed := judges(confirmedBefore, -1)
-		require.Len(t, fixed, 2)
-		assert.Equal(t, fixed[1:], judges(confirmedBefore, fixed[0]), "after %d confirmations", confirmedBefore)
-	}
+	fixed := judges(-1)
+	require.Len(t, fixed, 2)
+	assert.Equal(t, fixed[1:], judges(fixed[0]))
 }
 
 func TestAnEarlierReleasesBoundDoesNotCoverTimeWhoseSlotsNobodyCounted(t *testing.T) {
@@ -473,4 +456,58 @@ func TestAnEarlierReleasesBoundDoesNotCoverTimeWhoseSlotsNobodyCounted(t *testin
 	r.store.Finish()
 	r.skip(24 * time.Hour)
 	assert.Equal(t, want, r.stated("", fromMs).Servers[0].Sampling, "once the day is stored")
+}
+
+// anchoredAt is a slot with slow answers at every verifier, after which one of them is the best anchor.
+func (r *rig) anchoredAt(verifier int) attempt {
+	a := r.slot(1)
+	slow := a.lie
+	a.lie = func(i int, report *wire.Report) {
+		if slow(i, report); i == verifier {
+			report.Limit = time.Second
+		}
+	}
+	return a
+}
+
+func TestReportsThatWereHeldIntoTheNextSlotDoNotChooseItsWitnesses(t *testing.T) {
+	// judges returns the verifiers that can make a slot clean, if the slot before it would make each the best anchor.
+	judges := func(held time.Duration) (found []int) {
+		for lucky := range newRig(t).colorado.Verifiers {
+			r := newRig(t)
+			fromMs := r.NowMs()
+			r.enrol("db")
+			r.setData("db", commitment(1).String())
+			r.answerSlot(r.anchoredAt(0))
+
+			r.enterSlot()
+			r.skip(interval/2 - 5*time.Second)
+			before, issuedMs := r.anchoredAt(lucky), r.NowMs()-state.LeadMs
+			terms := before.terms
+			before.terms = func(t *challenge.Terms) { terms(t); t.IssuedMs = issuedMs }
+			r.skip(held)
+			require.Equal(t, api.Confirmed, r.check("db", before))
+			r.skip(10*time.Second - held)
+			r.check("db", r.slotWithOneClean(lucky))
+			r.skip(time.Second)
+			if r.stated("", fromMs).Servers[0].Sampling.Clean > 0 {
+				found = append(found, lucky)
+			}
+		}
+		return found
+	}
+	require.Greater(t, len(judges(0)), 2, "in time, a confirmation names the next witnesses")
+	assert.Equal(t, []int{0}, judges(9*time.Second))
+}
+
+func TestAServerWithNoWitnessesHasNoCleanSlot(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	for clean := range 2 {
+		r.answerSlot(r.slot(0)) // The host may have asked until its lucky verifiers were the nearest that were picked.
+		r.skip(time.Second)
+		assert.Equal(t, clean, r.stated("", fromMs).Servers[0].Sampling.Clean)
+	}
 }

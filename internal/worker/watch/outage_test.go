@@ -291,6 +291,6 @@ func TestALossOfUDPThatIsNoticedLateRaisesNoAlert(t *testing.T) {
 		r.check("db", r.slot(0))
 	}
 	rows := r.stated("", fromMs).Servers
-	assert.EqualValues(t, flagPoints, rows[len(rows)-1].Sampling.Slow, "no outage makes a slot clean")
+	assert.EqualValues(t, 1+flagPoints, rows[len(rows)-1].Sampling.Slow, "the first has no witnesses, and no outage makes a slot clean")
 	assert.Equal(t, "confirmed", r.state("db"))
 }

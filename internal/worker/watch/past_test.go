@@ -308,10 +308,10 @@ func TestAStatementSaysWhatShareOfTheDataCouldHaveMoved(t *testing.T) {
 		}
 		return r.stated("", fromMs)
 	}
-	assert.Equal(t, &api.Sampling{Slots: 24, Clean: 24, UnnoticedPercent: 1, UnnoticedPerMille: 8}, slots(24, 0).Servers[0].Sampling)
+	assert.Equal(t, &api.Sampling{Slots: 24, Clean: 23, Slow: 1, UnnoticedPercent: 2, UnnoticedPerMille: 11}, slots(24, 0).Servers[0].Sampling)
 	slots(18, 4)
 	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
-	assert.Regexp(t, `db .* 43 +24 +19 +0 +up to 2.2% +1, the longest 9m`, wording.Text(slots(1, 4)))
+	assert.Regexp(t, `db .* 43 +23 +20 +0 +up to 2.2% +1, the longest 9m`, wording.Text(slots(1, 4)))
 }
 
 func TestACommitmentOfTheSecondReleaseGetsNoCreditUntilItIsRenewed(t *testing.T) {

@@ -86,7 +86,7 @@ func TestEachCommitmentHasItsOwnRow(t *testing.T) {
 	r.serve(interval / 2)
 	rows := r.stated("", fromMs).Servers
 	require.Len(t, rows, 2)
-	assert.Equal(t, []int{1, 100}, []int{rows[0].Sampling.UnnoticedPercent, rows[1].Sampling.UnnoticedPercent})
+	assert.Equal(t, []int{2, 100}, []int{rows[0].Sampling.UnnoticedPercent, rows[1].Sampling.UnnoticedPercent})
 }
 
 func TestAnIntervalThatIsTakenBackKeepsNoServerConfirmed(t *testing.T) {
@@ -202,7 +202,7 @@ func TestCoordinatorsAgreeOnAnOutageThatIsRecordedLate(t *testing.T) {
 	r.uncovered = true
 	r.serve(5 * time.Second)
 	r.flags()
-	assert.Equal(t, 1, r.stated("", fromMs).Servers[0].Sampling.Slow)
+	assert.Equal(t, 2, r.stated("", fromMs).Servers[0].Sampling.Slow, "the first has no witnesses")
 	assert.Zero(t, r.storedMemories()[r.edited().Stamp].Score.Points)
 }
 

@@ -207,7 +207,18 @@ func (h History) clean(c Check) bool {
 	for last > 0 && versions[last].Border != versions[last-1].Border {
 		last--
 	}
-	return !c.Slow && versions[last].slotStart(c.MomentMs) >= versions[last].FromMs
+	return !c.Slow && versions[last].slotStart(c.MomentMs) >= versions[last].FromMs && h.until(c.AtMs-1).witnessed(c.Asked.Site)
+}
+
+// witnessed reports whether a slot was confirmed at a site before it ended, and the server has been neither confirmed nor removed
+// at another since.
+func (h History) witnessed(site int) bool {
+	named, found := h.last(func(c Check) bool {
+		terms := h.termsAt(c.AtMs)
+		return c.MomentMs != 0 && terms.Site == site && terms.slotStart(c.AtMs) <= c.MomentMs && h.confirms(c)
+	})
+	return found && !slices.ContainsFunc(h.after(named.AtMs), func(c Check) bool { return c.Asked.Site != site && h.confirms(c) }) &&
+		!slices.ContainsFunc(h.since(named.AtMs), func(v Version) bool { return v.Removed && v.Site != site })
 }
 
 // sameSlots reports whether it has data, and nothing but its border has ever changed.

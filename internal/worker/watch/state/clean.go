@@ -27,8 +27,6 @@ type Answers struct {
 	Slow map[string]uint8
 	// Anchors are the best two, if it was CONFIRMED.
 	Anchors Witnesses
-	// Nearest are the two picked verifiers that are nearest to the site, healthy or not.
-	Nearest Witnesses
 }
 
 func (a *Answers) slowAt(witnesses Witnesses) (slow []uint8) {
@@ -40,14 +38,22 @@ func (a *Answers) slowAt(witnesses Witnesses) (slow []uint8) {
 	return slow
 }
 
-// cleanBy goes by the nearest verifiers if there are no witnesses. Nobody stands in for one that has failed or was not picked:
-// a host chooses when it asks and submits, so that would be a third chance.
+// cleanBy is false without witnesses. Nobody stands in for one that is missing, has failed or was not picked: a host chooses when
+// it asks and submits, so that would be a third chance.
 func (a *Answers) cleanBy(witnesses Witnesses) bool {
-	if witnesses == (Witnesses{}) {
-		witnesses = a.Nearest
+	return slices.Contains(a.slowAt(witnesses), 0)
+}
+
+// witnessesAfter returns those that a CONFIRMED leaves. One that comes after its slot has ended names none, since the host may
+// have held it until it had seen the next slot's reports.
+func (s *Server) witnessesAfter(slot *Answers) Witnesses {
+	if slot == nil || slot.Anchors == (Witnesses{}) {
+		return s.witnesses()
 	}
-	slow := a.slowAt(witnesses)
-	return slices.Contains(slow, 0)
+	if slots := s.Terms.Slots(); slots.At(s.AtMs) > slots.At(slot.MomentMs) {
+		return s.witnesses()
+	}
+	return slot.Anchors
 }
 
 // An AnsweredSlot has had its verdict, under the terms that it began with.

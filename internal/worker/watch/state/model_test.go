@@ -138,7 +138,7 @@ func (f *folded) Take(c modeltest.Check) {
 	}
 	v.Best, v.Second, v.Anchor, v.NearestKm = reading, reading, reading, reading.NearKm
 	if c.MomentMs != 0 {
-		v.Slot = &state.Answers{MomentMs: c.MomentMs, Slow: map[string]uint8{"a": 0, "b": 0}, Nearest: state.Witnesses{"a", "b"}}
+		v.Slot = &state.Answers{MomentMs: c.MomentMs, Slow: map[string]uint8{"a": 0, "b": 0}}
 		switch {
 		case c.Result == modeltest.LetDown:
 			v.Slot = &state.Answers{MomentMs: c.MomentMs}

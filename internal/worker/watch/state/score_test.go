@@ -60,7 +60,6 @@ func (w *watched) play(slots int, outcome api.Outcome, slow ...int) {
 			}
 		}
 		copy(answers.Anchors[:], anchors)
-		answers.Nearest = Witnesses{"a", "b"}
 		w.Wait(answers.MomentMs)
 		v := &Verdict{Outcome: outcome, Asked: Asked{Enrolment: w.Terms.Enrolment, Data: w.Terms.Data}, Slot: answers}
 		w.slot = w.Take(v, w.outages()).Slot

@@ -153,12 +153,7 @@ func (s *Server) confirm(v *Verdict, clean bool) {
 		s.prove(ConfirmedAway)
 	}
 	s.Trips.confirm(&v.Findings, s.Site.Left != nil, s.Terms.IntervalMs)
-	switch {
-	case v.Slot != nil:
-		s.Score.Witnesses = v.Slot.Anchors
-	case s.Site.Left != nil:
-		s.Score.Witnesses = Witnesses{}
-	}
+	s.Score.Witnesses = s.witnessesAfter(v.Slot)
 	s.Site.Left = nil
 }
 

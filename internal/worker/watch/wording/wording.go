@@ -253,6 +253,7 @@ func listSampling(w io.Writer, s *api.Statement) {
 	if len(rows) > 0 {
 		fmt.Fprintln(w, "\nA slot is clean if a verifier that was fixed beforehand signed that it got no slow answer. A missed one had no verdict,")
 		fmt.Fprintf(w, "or was cut short by an edit or the period's end. A long run has %d slots or more. A bad route or an outage makes one too.\n", api.UncleanRun)
+		fmt.Fprintln(w, "A slow one had a verdict but was not clean. None is clean until after the server's first confirmation at its site.")
 		fmt.Fprintln(w, "A run that spans several of a server's rows is shown in the last.")
 		fmt.Fprintf(w, "A host that kept more than that share over %d km outside the region, for all of that time, would have had a worse row,\n", dataproof.MarginKm)
 		fmt.Fprintln(w, "99 times in 100. Nearer to the border, or for a part of the time, more could go unnoticed.")
