@@ -256,7 +256,7 @@ func (n *Node) tickLeader() {
 		n.tickSuspension()
 		n.promote()
 	}
-	n.tickFeeding()
+	n.tickRoutes()
 }
 
 // HandOver asks the first heir that keeps up, or else the most advanced follower, to lead. It reports whether there is one.

@@ -1,138 +1,186 @@
 package consensus
 
 import (
-	"slices"
-
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/entry"
 )
 
-// Raft does not know of feeding. The leader takes the entries out of an append, and sends the rest to the feeder as
-// an order. The feeder puts its own copies back and passes the append on. Two logs that share an entry share all
-// before it, so if the feeder has the order's last entry, the follower gets just what the leader composed. If not, the
-// append is lost, as any message may be. The follower answers the leader directly.
+// Raft does not know of feeding. The leader gives a feeder a standing order to stream the log to a follower, which answers the
+// leader directly. Two logs that share an entry share all before it. So a feeder passes on its log up to the last entry that it
+// has compared with the leader's, and the follower gets only appends that the leader could have composed.
 
-// ordersPerTick is about how many orders a fed follower gets in a tick, however many entries there are. Few are enough,
-// because no save waits for a fed follower while the nearest majority works. Each order wakes three replicas, and makes the
-// follower sync its log.
-const ordersPerTick = 3
-
-// orderBytes is the most that orders are joined into. The follower hears its leader on another link meanwhile.
-const orderBytes = 256 << 10
-
-// A feeder's answers to the leader share its link with what it feeds, so catching up must take only what saves leave.
-// In each tick a follower is fed as much as is new, and an allowance more. While it is behind, the allowance grows by
-// faster in each tick, and shrinks by slower if the way to its feeder has a queue.
 const (
-	faster, slower = 1.12, 0.85
-	// The allowance is at least leastCatchUp, and a part of the new entries.
-	leastCatchUp, leastCatchUpPart = 1 << 10, 8
-	// It is at most catchUpBytes, or idleBytes while no entries are added.
-	catchUpBytes, idleBytes = 512 << 10, 4 << 20
+	// An order is sent in each tick while its follower is behind, and otherwise every renewTicks. It lapses after lapseTicks.
+	renewTicks, lapseTicks = 20, 60
 )
 
-// An order stands for an append to a fed follower.
+// An order says how a follower is to be sent the leader's log.
 type order struct {
-	last  fingerprint // of its last entry, or zero if it has none
-	token uint64      // the one that the follower has given the leader
-
-	// The rest is not sent.
-	append       *raftpb.Message // without its entries
-	count, bytes int
-	due          bool
+	// serial grows whenever the stream is to begin again, after match.
+	serial uint64
+	match  uint64 // the follower has acknowledged all up to it
+	token  uint64 // the one that the follower has given the leader
+	haste  haste
+	last   fingerprint // of the leader's log
 }
 
-// holdForFeeder turns an append into an order, or adds it to the order that is waiting.
-func (n *Node) holdForFeeder(p *peer, m *raftpb.Message) {
-	entries, bytes := m.GetEntries(), dataBytes(m.GetEntries())
-	var o *order
-	if count := len(p.route.orders); count > 0 {
-		o = p.route.orders[count-1]
-	}
-	if o == nil || o.last.Position != (entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
-		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > min(max(n.lastTicksBytes, maxMessageBytes), orderBytes) {
-		if o != nil && m.GetIndex() < max(o.last.Index, o.append.GetIndex()) { // Raft has gone back, and sends those again.
-			p.route.orders = nil
-		}
-		o = &order{token: p.got, append: withEntries(m, nil)}
-		p.route.orders = append(p.route.orders, o)
-	}
-	if len(entries) > 0 {
-		o.last = fingerprintOf(entries[len(entries)-1])
-	}
-	o.append.Commit, o.count, o.bytes = m.Commit, o.count+len(entries), o.bytes+bytes
-	// An order for new entries may wait to be joined by later ones. An order for a follower that is behind is sent at once,
-	// since the follower is waiting for it.
-	o.due = o.due || o.count == len(entries) && m.GetIndex() < n.commit || o.count*ordersPerTick >= n.lastTicksEntries || o.count == 0
+// haste is how soon a follower is to get entries.
+type haste byte
+
+const (
+	stopped haste = iota
+	held          // It is silent. Entries would wait on the way, and then all arrive at once.
+	spare         // No save waits for it. It gets entries in batches, and old ones with what saves leave.
+	prompt
+	hastes
+)
+
+// A source is the leader's log, as far as this node is known to have it. Its streams end with it.
+type source struct {
+	leader  *peer  // nil if this node leads
+	session uint64 // the token that the leader was given
+	term    uint64
+	// It has the leader's log up to last, and the leader has told it of commit.
+	last, commit uint64
+	serial       uint64 // of the latest stream that this node has ordered as the leader
 }
 
-// withEntries returns a copy of an append that has other entries.
-func withEntries(m *raftpb.Message, entries []*raftpb.Entry) *raftpb.Message {
-	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: entries}
-}
-
-// sendOrders sends the orders that are due. Call it after sending the appends that give the feeders those entries. Only the
-// last of a follower's orders may be held back for more entries.
-func (n *Node) sendOrders(evenIfNotDue bool) {
-	for _, replica := range n.membership.Replicas {
-		p := n.peer(replica.Name)
-		if !n.feeds(p) || n.ticks >= p.silentAt { // They would wait on the way to a silent follower, and then all arrive at once.
-			p.route.orders = nil // Raft finds that they were lost
-		}
-		for r := &p.route; len(r.orders) > 0 && r.credit > 0 && (len(r.orders) > 1 || r.orders[0].due || evenIfNotDue); r.orders = r.orders[1:] {
-			o := r.orders[0]
-			r.credit -= o.bytes
-			n.send(r.feeder, Message{kind: kindOrder, token: r.feeder.got, raft: o.append, order: order{last: o.last, token: o.token}})
+// replicate sends what the streams have become free to send. A leader first gives them their orders.
+func (n *Node) replicate() {
+	if n.role == raft.StateLeader {
+		n.follow(nil)
+		n.source.last, n.source.commit = n.last.Index, n.toldCommit(n.commit)
+		n.readMatches()
+		for _, replica := range n.membership.Replicas {
+			if replica.Name != n.cfg.Name {
+				n.direct(n.peer(replica.Name))
+			}
 		}
 	}
+	n.flow(false)
 }
 
-// creditFed is called with new entries. It lets each fed follower be sent that much more.
-func (n *Node) creditFed(entries []*raftpb.Entry) {
-	bytes := dataBytes(entries)
-	n.ticksBytes += bytes
-	for _, p := range n.peers {
-		p.route.credit += bytes
+// follow makes the log of the present term's leader the source.
+func (n *Node) follow(leader *peer) {
+	next := source{leader: leader, term: n.state.Term}
+	if leader != nil {
+		next.session = leader.gave
 	}
-}
-
-func dataBytes(entries []*raftpb.Entry) (bytes int) {
-	for _, e := range entries {
-		bytes += len(e.GetData())
-	}
-	return bytes
-}
-
-func (n *Node) tickFeeding() {
-	n.sendOrders(true)
-	n.lastTicksEntries, n.indexAtTick = int(n.last.Index-min(max(n.indexAtTick, n.ledFrom), n.last.Index)), n.last.Index
-	n.lastTicksBytes, n.ticksBytes = n.ticksBytes, 0
-	least, most := max(n.lastTicksBytes/leastCatchUpPart, leastCatchUp), catchUpBytes
-	if n.lastTicksEntries == 0 {
-		most = idleBytes
-	}
-	for _, p := range n.peers {
-		r, change := &p.route, slower
-		if len(r.orders) > 0 && (n.cfg.Congested == nil || !n.cfg.Congested(r.feeder.name)) {
-			change = faster
+	if s := n.source; s.leader != next.leader || s.term != next.term || s.session != next.session {
+		n.source = next
+		for _, p := range n.peers {
+			p.stream = nil
 		}
-		r.allowance = min(max(int(change*float64(r.allowance)), least), most)
-		r.credit = min(r.credit, 0) + r.allowance
 	}
-	n.chooseFeeders()
-	n.watchFed()
 }
 
-// hearOrder passes on the leader's append, if this replica has its entries. It need not have written them.
+// sourceLeads reports whether the source is still that of this node's leader.
+func (n *Node) sourceLeads() bool {
+	s := n.source
+	if s.leader == nil {
+		return s.term == n.state.Term && n.role == raft.StateLeader
+	}
+	return s.term == n.state.Term && s.session == s.leader.gave && n.peers[n.leader] == s.leader && !n.installing
+}
+
+// direct gives the order for a follower to its feeder, or to this node's own stream.
+func (n *Node) direct(p *peer) {
+	r := &p.route
+	o := order{serial: r.order.serial, match: r.match, token: p.got, haste: n.hasteOf(p)}
+	var sender *peer
+	if n.feeds(p) {
+		sender = r.feeder
+	}
+	running := r.order.haste != stopped && r.orderedIn == n.state.Term
+	if running && (sender != r.sender || o.token != r.order.token || o.haste == stopped) {
+		n.give(r.sender, p, order{serial: o.serial + 1})
+		running = false
+	}
+	switch {
+	case o.haste == stopped:
+		r.order.haste = stopped
+		return
+	case !running:
+		n.source.serial += 2 // The one between stops the last.
+		o.serial = n.source.serial
+	case sender == nil || o.haste != r.order.haste || n.ticks >= r.orderedAt+renewTicks:
+	case n.ticks == r.orderedAt || r.order.match >= n.last.Index:
+		return
+	}
+	r.order, r.sender, r.orderedIn, r.orderedAt = o, sender, n.state.Term, n.ticks
+	n.give(sender, p, o)
+}
+
+func (n *Node) hasteOf(p *peer) haste {
+	switch {
+	case !p.route.matched || !n.maySend(p):
+		return stopped
+	case p.route.needed || n.ticks < n.ledAt+openingTicks:
+		return prompt
+	case n.ticks >= p.silentAt:
+		return held
+	}
+	return spare
+}
+
+func (n *Node) give(feeder, to *peer, o order) {
+	if feeder == nil {
+		n.obey(to, o)
+	} else if n.maySend(feeder) {
+		o.last = n.fingerprintAt(n.last.Index)
+		header := &raftpb.Message{To: new(entry.RaftID(to.name)), Term: new(n.state.Term), Commit: new(n.source.commit)}
+		n.send(feeder, Message{kind: kindOrder, token: feeder.got, raft: header, order: o})
+	}
+}
+
 func (n *Node) hearOrder(leader *peer, m Message) {
+	to := n.member(m.raft.GetTo())
+	if n.inSession(leader, m) && to != nil && n.compare(leader, m.raft, m.order.last) {
+		n.obey(to, m.order)
+	}
+}
+
+// noteLeadersEntries follows a message that Raft has been given.
+func (n *Node) noteLeadersEntries(from *peer, m *raftpb.Message) {
+	if entries := m.GetEntries(); len(entries) > 0 {
+		n.drain()
+		n.compare(from, m, fingerprintOf(entries[len(entries)-1]))
+	}
+}
+
+// compare extends the source to an entry that a message's sender has, if this log has it too. It need not have been written.
+// It reports whether the sender is this node's leader.
+func (n *Node) compare(from *peer, m *raftpb.Message, theirs fingerprint) bool {
+	if m.GetTerm() != n.state.Term || n.peers[n.leader] != from {
+		return false
+	}
+	n.follow(from)
+	s := &n.source
+	if s.commit = max(s.commit, m.GetCommit()); theirs.Index > s.last && n.fingerprintAt(theirs.Index) == theirs {
+		s.last = theirs.Index
+	}
+	return true
+}
+
+// fingerprintAt returns that of an entry, written or not, or zero if the log cannot give it.
+func (n *Node) fingerprintAt(index uint64) fingerprint {
+	if entries := n.entries(index, index+1); len(entries) > 0 {
+		return fingerprintOf(entries[0])
+	}
+	return fingerprint{}
+}
+
+// hearOrderOnce passes on one append of an earlier release's leader, if this replica has its entries.
+func (n *Node) hearOrderOnce(leader *peer, m Message) {
 	to := n.member(m.raft.GetTo())
 	if !n.inSession(leader, m) || to == nil || m.raft.GetFrom() != entry.RaftID(leader.name) {
 		return
 	}
-	entries := n.entries(m.raft.GetIndex()+1, m.order.last.Index+1)
-	if m.order.last.Index == 0 || len(entries) > 0 && fingerprintOf(entries[len(entries)-1]) == m.order.last {
-		n.send(to, Message{kind: kindFed, token: m.order.token, raft: withEntries(m.raft, entries)})
+	m.raft.Entries = n.entries(m.raft.GetIndex()+1, m.order.last.Index+1)
+	if entries := m.raft.GetEntries(); m.order.last.Index == 0 || len(entries) > 0 && fingerprintOf(entries[len(entries)-1]) == m.order.last {
+		n.send(to, Message{kind: kindFed, token: m.order.token, raft: m.raft})
 	}
 }
 
@@ -142,49 +190,4 @@ func (n *Node) hearFed(m Message) {
 	if leader := n.peers[n.leader]; leader != nil && m.raft.GetType() == raftpb.MsgApp {
 		n.receiveRaft(leader, m)
 	}
-}
-
-// unwritten is the end of the log that may not be on disk yet.
-type unwritten struct {
-	entries []*raftpb.Entry
-	// rewrites counts the writes that have replaced entries. Until the last of them is done, the disk may show an earlier log.
-	rewrites int
-	// cuts has the first index of each of those that is not done, in order.
-	cuts []uint64
-}
-
-// add notes a write's entries, which follow or replace a log that ends at the given index.
-func (u *unwritten) add(entries []*raftpb.Entry, end uint64) {
-	if first := entries[0].GetIndex(); first <= end {
-		u.rewrites++
-		u.cuts = append(u.cuts, first)
-		u.entries = slices.DeleteFunc(u.entries, func(e *raftpb.Entry) bool { return e.GetIndex() >= first })
-	}
-	u.entries = append(u.entries, entries...)
-}
-
-func (u *unwritten) done(r Receipt) {
-	u.cuts = u.cuts[max(0, len(u.cuts)-(u.rewrites-r.rewrites)):]
-	if r.rewrites == u.rewrites {
-		u.entries = slices.DeleteFunc(u.entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= r.last.Index })
-	}
-}
-
-// entries returns the log from lo to before hi, written or not, or nil if it cannot give them all.
-func (n *Node) entries(lo, hi uint64) (entries []*raftpb.Entry) {
-	if lo >= hi || hi > n.last.Index+1 {
-		return nil
-	}
-	firstUnwritten := n.last.Index + 1 - uint64(len(n.unwritten.entries))
-	for lo < min(hi, firstUnwritten) {
-		written, err := n.cfg.Log.Entries(lo, min(hi, firstUnwritten), maxApplyBytes)
-		if err != nil {
-			return nil
-		}
-		entries, lo = append(entries, written...), lo+uint64(len(written))
-	}
-	if lo < hi {
-		entries = append(entries, n.unwritten.entries[lo-firstUnwritten:hi-firstUnwritten]...)
-	}
-	return entries
 }

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +104,41 @@ func TestAReplicaCatchesUpFromAFollower(t *testing.T) {
 	}
 }
 
+// watchedLog notes the first entry that a node has read in its own turns.
+type watchedLog struct {
+	Log
+	first *uint64
+}
+
+func (l watchedLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if hi > lo+1 { // Greetings compare single entries.
+		*l.first = min(*l.first, lo)
+	}
+	return l.Log.Entries(lo, hi, maxSize)
+}
+
+func TestNoTurnReadsOldEntries(t *testing.T) {
+	for _, unfed := range []bool{false, true} {
+		first := uint64(math.MaxUint64)
+		s := newSim(1, 3, 0, Config{Unfed: func() bool { return unfed }}, func(s *sim) {
+			s.watch = func(log Log) Log { return watchedLog{log, &first} }
+		})
+		require.True(t, s.serves(200))
+		leader := s.leader()
+		absent := s.machines[(slices.Index(s.machines, leader)+1)%3]
+		s.crash(absent)
+		s.carried(leader, 300)
+		s.run(heartbeatTicks)
+		old := leader.node.applied
+		s.watch = nil // It reads its own entries to apply them.
+		s.start(absent)
+		first = math.MaxUint64
+		require.True(t, s.until(100, func() bool { return absent.node.last == leader.node.last }))
+		require.Greater(t, first, old)
+		require.Positive(t, s.counts["backlogs"])
+	}
+}
+
 func TestCatchingUpIsPacedWhileEntriesAreAdded(t *testing.T) {
 	const size, backlog = 16 << 10, 1000
 	s, m := serving(t, 3, Config{})
@@ -116,9 +153,12 @@ func TestCatchingUpIsPacedWhileEntriesAreAdded(t *testing.T) {
 		add()
 	}
 	s.start(m[1])
-	for steps := range 80 {
+	allowed, allowance := fedBytes, float64(size/leastCatchUpPart)
+	for range 80 {
 		add()
-		require.LessOrEqual(t, int(m[1].node.last.Index)*size, (steps+2)*(catchUpBytes+2*size)+orderBytes)
+		allowance *= faster
+		allowed += size + int(allowance)
+		require.LessOrEqual(t, int(m[1].node.last.Index)*size, allowed)
 	}
 	require.Equal(t, m[0].node.last, m[1].node.last)
 }
@@ -156,9 +196,30 @@ func TestAFeederPassesOnOnlyTheLeadersEntries(t *testing.T) {
 	s, m := zoned(t)
 	s.carried(m[0], 5)
 	leader, feeder, own := m[0].node, m[1].node, m[1].disk.entries[len(m[1].disk.entries)-1]
+	passed := func(term uint64, last *raftpb.Entry) bool {
+		feeder.source = source{} // as after a start
+		feeder.Receive(m[0].name, Message{
+			kind: kindOrder, token: leader.peer(m[1].name).got, order: order{serial: 1, match: own.GetIndex() - 2, haste: prompt, last: fingerprintOf(last)},
+			raft: &raftpb.Message{To: new(entry.RaftID(m[3].name)), Term: &term},
+		})
+		out := feeder.Output()
+		return len(out.Messages)+len(out.Backlogs) > 0
+	}
+	term := own.GetTerm()
+	require.True(t, passed(term, own))
+	require.False(t, passed(term-1, own), "an earlier leader's order")
+	require.False(t, passed(term, &raftpb.Entry{Term: new(term + 1), Index: own.Index, Data: own.GetData()}), "another term")
+	require.False(t, passed(term, &raftpb.Entry{Term: own.Term, Index: own.Index, Data: []byte("other")}), "a term used again after a rollback")
+	require.False(t, passed(term, &raftpb.Entry{Term: own.Term, Index: new(own.GetIndex() + 1)}), "beyond its log")
+}
+
+func TestAFeederPassesOnOnlyTheEntriesOfAnEarlierReleasesLeader(t *testing.T) {
+	s, m := zoned(t)
+	s.carried(m[0], 5)
+	leader, feeder, own := m[0].node, m[1].node, m[1].disk.entries[len(m[1].disk.entries)-1]
 	passed := func(last *raftpb.Entry) bool {
 		feeder.Receive(m[0].name, Message{
-			kind: kindOrder, token: leader.peer(m[1].name).got, order: order{last: fingerprintOf(last)},
+			kind: kindOrderOnce, token: leader.peer(m[1].name).got, order: order{last: fingerprintOf(last)},
 			raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: &leader.id, To: new(entry.RaftID(m[3].name)), Index: new(own.GetIndex() - 2)},
 		})
 		return len(feeder.Output().Messages) > 0

@@ -42,14 +42,20 @@ const (
 // A route is how entries reach a follower while this node leads.
 type route struct {
 	feeder      *peer // nil for one of the nearest majority
+	needed      bool  // saves may wait for it
 	steadyAt    int   // the tick from which it has not been late for steadyTicks
-	match       uint64
-	movedAt     int // the last tick at which it was not starved
+	movedAt     int   // the last tick at which it was not starved
 	unfedUntil  int
-	orders      []*order // not yet sent
-	takingUntil int      // the tick up to which it counts as taking appends
-	credit      int      // how many more bytes they may stand for in this tick
-	allowance   int      // what is added to the credit at each tick, for catching up
+	takingUntil int // the tick up to which it counts as taking appends
+
+	// matched says that Raft has found where its log matches this one. It has acknowledged all up to match.
+	matched bool
+	match   uint64
+	// The last order went to sender, which is nil for this node, in a term and at a tick.
+	order     order
+	sender    *peer
+	orderedIn uint64
+	orderedAt int
 }
 
 // SetDistances gives what has been measured between the voters.
@@ -59,7 +65,8 @@ func (n *Node) SetDistances(distances placement.Distances) { n.distances = dista
 func (n *Node) Fed(name string) bool { return n.feeds(n.peer(name)) }
 
 func (n *Node) feeds(p *peer) bool {
-	return n.role == raft.StateLeader && p.route.feeder != nil && n.ticks >= max(p.route.unfedUntil, n.ledAt+openingTicks)
+	return n.role == raft.StateLeader && p.route.feeder != nil && n.ticks >= max(p.route.unfedUntil, n.ledAt+openingTicks) &&
+		(n.cfg.Unfed == nil || !n.cfg.Unfed())
 }
 
 // distance counts a route that is in use as a little shorter, so that noise changes nothing.
@@ -113,7 +120,7 @@ func (n *Node) chooseFeeders() {
 	}
 	feeders, fed, busy := followers[:direct], followers[direct:], map[*peer]time.Duration{}
 	for _, f := range feeders {
-		f.route.feeder = nil
+		f.route.feeder, f.route.needed = nil, true
 	}
 	// The farthest follower gets its feeder first. If the leader's zone is lost, a majority needs the link between those
 	// two, and feeding keeps that link's TCP window open.
@@ -128,28 +135,53 @@ func (n *Node) chooseFeeders() {
 				best, least = feeder.peer, d
 			}
 		}
+		f.route.needed = false
 		if busy[best] += busyFeeder; best != f.route.feeder {
 			f.route.feeder, f.route.movedAt = best, n.ticks
 		}
 	}
 }
 
-// watchFed takes over from feeders that do not get their followers any further.
-func (n *Node) watchFed() {
+func (n *Node) tickRoutes() {
+	n.chooseFeeders()
+	first, err := n.cfg.Log.FirstIndex()
+	for _, replica := range n.membership.Replicas {
+		p := n.peer(replica.Name)
+		n.watchFed(p)
+		if err == nil && p.route.matched && p.route.match+1 < first {
+			n.raft.ReportUnreachable(entry.RaftID(p.name)) // Raft then probes, and so finds that it needs a snapshot.
+		}
+	}
+}
+
+// watchFed takes over from a feeder that does not get its follower any further.
+func (n *Node) watchFed(p *peer) {
+	switch r := &p.route; {
+	case !n.feeds(p) || !r.matched || r.match >= n.last.Index || n.ticks >= p.silentAt:
+		r.movedAt = n.ticks
+	case n.ticks > r.movedAt+slowTicks:
+		r.unfedUntil = n.ticks + unfedTicks
+	}
+}
+
+// readMatches notes how far Raft knows each follower to be.
+func (n *Node) readMatches() {
+	if n.role != raft.StateLeader {
+		return
+	}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		switch p := n.peers[id]; {
-		case p == nil:
-		case !n.feeds(p) || progress.Match != p.route.match || progress.Match >= n.last.Index || n.ticks >= p.silentAt:
-			p.route.match, p.route.movedAt = progress.Match, n.ticks
-		case n.ticks > p.route.movedAt+slowTicks:
-			p.route.unfedUntil = n.ticks + unfedTicks
+		if p := n.peers[id]; p != nil && id != n.id {
+			if progress.Match != p.route.match {
+				p.route.movedAt = n.ticks
+			}
+			p.route.matched, p.route.match = progress.State == tracker.StateReplicate, progress.Match
 		}
 	})
 }
 
-// overtaken reports whether an answer refuses an append while the follower is still taking others. After a change of
-// route, appends overtake those on the old one. Raft would send all that is in flight again for each such refusal.
-// If a gap is left when the old route has run dry, the next refusal reports it.
+// overtaken reports whether an answer refuses an append while the follower is still taking others. After a
+// loss, the appends that followed it are still on their way. All that is in flight would be sent again for each such refusal.
+// If a gap is left when they have run dry, the next refusal reports it.
 func (n *Node) overtaken(p *peer, answer *raftpb.Message) bool {
 	if !answer.GetReject() {
 		p.route.takingUntil = n.ticks + takingTicks

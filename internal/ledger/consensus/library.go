@@ -29,17 +29,20 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(n.state.Term), Vote: new(n.state.Vote), Commit: new(n.commit)}, conf, nil
 }
 
-// maxOldReads is how many appends of applied entries Raft may compose in one go. It would otherwise read all that a
-// returning follower may have in flight, and saves would wait meanwhile. Each answer lets two more go.
-const maxOldReads = 2
-
+// Entries spares a leader's turn any read of the disk. Raft wants an applied entry only for an append, and none of those is sent with it.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if n := s.node; lo <= n.applied && n.role == raft.StateLeader {
-		if n.oldReads++; n.oldReads > maxOldReads {
-			return nil, nil
-		}
+		return []*raftpb.Entry{{Index: &lo}}, nil
 	}
 	return s.Log.Entries(lo, hi, maxSize)
+}
+
+// Term saves a look in the index for each answer of a follower that catches up.
+func (s storage) Term(index uint64) (uint64, error) {
+	if n := s.node; n.role == raft.StateLeader && n.ledFrom <= index && index <= n.applied {
+		return n.state.Term, nil
+	}
+	return s.Log.Term(index)
 }
 
 // raftLogger puts the library's account of each vote at debug level. What the

@@ -67,7 +67,7 @@ func (n *Node) keepsUp(name string, ticks int) (ok bool) {
 	recent := since > n.ledAt && n.ticks-since <= ticks
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == entry.RaftID(name) {
-			ok = p.State == tracker.StateReplicate && (recent || p.Match+keepsUpWithin >= n.commit)
+			ok = p.State == tracker.StateReplicate && p.Match > 0 && (recent || p.Match+keepsUpWithin >= n.commit)
 		}
 	})
 	return ok

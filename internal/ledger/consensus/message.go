@@ -13,20 +13,23 @@ import (
 type kind byte
 
 const (
-	kindRaft   kind = iota // carries a message of the Raft library
-	kindAsk                // asks for an answer
-	kindAnswer             // gives a token
-	kindStale              // says that a Raft message had the wrong token
-	kindRefuse             // answers an ask whose sender has committed other entries
-	kindFetch              // asks for the entries of a gap
-	kindCopy               // answers a fetch, with the entries if the sender has them
-	kindOrder              // asks a feeder to pass an append on
-	kindFed                // carries that append
+	kindRaft      kind = iota // carries a message of the Raft library
+	kindAsk                   // asks for an answer
+	kindAnswer                // gives a token
+	kindStale                 // says that a Raft message had the wrong token
+	kindRefuse                // answers an ask whose sender has committed other entries
+	kindFetch                 // asks for the entries of a gap
+	kindCopy                  // answers a fetch, with the entries if the sender has them
+	kindOrderOnce             // asks a feeder to pass one append on. Only releases up to 0.7.0 send it.
+	kindFed                   // carries an append that a feeder has passed on
+	kindOrder                 // tells a feeder what to do for a follower
 	kinds
 )
 
 // replicates reports whether the kind is part of Raft's own traffic, which says nothing more of its sender.
-func (k kind) replicates() bool { return k == kindRaft || k == kindOrder || k == kindFed }
+func (k kind) replicates() bool {
+	return k == kindRaft || k == kindOrderOnce || k == kindFed || k == kindOrder
+}
 
 // A Message goes from one replica to another. It may be lost, late or repeated.
 type Message struct {
@@ -87,8 +90,11 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	for _, n := range []uint64{m.cluster, m.run, m.token} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
-	if o := m.order; m.kind == kindOrder {
+	if o := m.order; m.kind == kindOrder || m.kind == kindOrderOnce {
 		b = codec.AppendUvarints(b, o.token, o.last.Term, o.last.Index, o.last.sum)
+	}
+	if o := m.order; m.kind == kindOrder {
+		b = append(codec.AppendUvarints(b, o.serial, o.match), byte(o.haste))
 	}
 	if s := m.standing; !m.kind.replicates() {
 		b = codec.AppendUvarints(b, m.nonce, s.term, s.last.Term, s.last.Index, s.final.Term, s.final.Index, s.final.sum)
@@ -131,8 +137,11 @@ func readPosition(r *codec.Reader) entry.Position {
 func Decode(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{kind: kind(r.Below(int(kinds))), cluster: r.Uint64(), run: r.Uint64(), token: r.Uint64(), raft: new(raftpb.Message)}
-	if m.kind == kindOrder {
+	if m.kind == kindOrder || m.kind == kindOrderOnce {
 		m.order = order{token: r.Uvarint(), last: fingerprint{readPosition(&r), r.Uvarint()}}
+	}
+	if m.kind == kindOrder {
+		m.order.serial, m.order.match, m.order.haste = r.Uvarint(), r.Uvarint(), haste(r.Below(int(hastes)))
 	}
 	if !m.kind.replicates() {
 		m.nonce = r.Uvarint()

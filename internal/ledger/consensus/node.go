@@ -15,11 +15,12 @@
 //   - setTailAside steps such a MsgApp in a term that this replica has won, to replace the end of its log.
 //   - commitUpTo steps a MsgHeartbeat from the phantom, to move the commit index.
 //   - startFrom steps a MsgAppResp that refuses the new leader's first append, as the follower is about to.
-//   - storage.Entries returns no entries and no error, to put off an append.
+//   - storage.Entries returns a blank in place of an applied entry, which sendRaft takes out of the append.
+//   - Streams send entries that Raft has not composed, and it takes the acknowledgements.
 //   - callToLead sends a MsgTimeoutNow to a follower that Raft does not know to have the whole log.
 //   - forgetProgress removes a follower and adds it again, to lower what it is known to hold.
 //
-// Besides, hearVote holds votes back and steps them later, acknowledge drops empty appends and a suspended leader's acknowledgements, and holdForFeeder joins appends.
+// Besides, hearVote holds votes back and steps them later, acknowledge drops a suspended leader's acknowledgements, and sendRaft drops every append but a probe.
 package consensus
 
 import (
@@ -40,10 +41,7 @@ const TickEvery = 25 * time.Millisecond
 
 const (
 	// A follower hears nothing of its leader while a message is arriving, so on a thin link a large one causes an election.
-	maxMessageBytes = 16 << 10
-	// A follower may owe answers for over a second of the peak, or a quarter of a second of 100,000 saves a second.
-	maxInflightBytes    = 16 << 20
-	maxInflightMessages = 2048
+	maxMessageBytes     = 16 << 10
 	maxApplyBytes       = 4 << 20
 	maxUncommittedBytes = 64 << 20
 )
@@ -102,6 +100,8 @@ type Config struct {
 	Spare func() bool
 	// Suspending, if set, reports whether the log's cluster version lets a leader suspend voters.
 	Suspending func() bool
+	// Unfed, if set, reports whether some replica may be of a release that takes no standing order. A leader then sends to all by itself.
+	Unfed func() bool
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -172,13 +172,9 @@ type Node struct {
 	heirs          []string
 	distances      placement.Distances
 
-	unwritten        unwritten
-	indexAtTick      uint64 // the end of the log at the last tick as leader
-	lastTicksEntries int    // how many entries were added in the tick before that
-	// The bytes that were added in that tick, and since.
-	lastTicksBytes, ticksBytes int
-	oldReads                   int  // of applied entries by Raft, since the last Output
-	dropEmpty                  bool // set while appends without entries are not sent
+	unwritten unwritten
+	growth    growth
+	source    source
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.
@@ -215,8 +211,7 @@ func New(cfg Config) (*Node, error) {
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxCommittedSizePerReady:  maxApplyBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightMsgs:           1, // Streams send the entries, so the fewer appends Raft composes the better.
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
@@ -274,6 +269,7 @@ func (n *Node) Tick() {
 		n.commitKnownMembership()
 		n.tickElection()
 	}
+	n.tickStreams()
 	n.drain()
 }
 

@@ -159,7 +159,7 @@ func TestAHalfCopiedLogStillCountsAsLost(t *testing.T) {
 	s, m := withOneBehind(t)
 	s.crash(m[1])
 	m[1].disk, m[1].progress, s.blocked = &disk{}, Progress{}, func(_, to string, message Message) bool {
-		return len(message.raft.GetEntries()) > 0 && (to == m[2].name || len(m[1].disk.entries) > 0)
+		return len(message.raft.GetEntries()) > 0 && (to == m[2].name || message.raft.GetIndex() > 0)
 	}
 	s.start(m[1])
 	require.True(t, s.until(200, func() bool { return len(m[1].disk.entries) > 0 }))

@@ -33,7 +33,7 @@ type recovery struct {
 	view entry.View
 	// earlier has the answers to the round's previous asking, from the peers that are still in the same run.
 	earlier map[string]standing
-	closed  int // the tick at which the last round closed
+	closed  int // the tick at which the last round closed, or a leader was last followed
 	// diverged is set, for good, once another ledger is known to have replaced this log's.
 	diverged bool
 	// majorityLost is set while it is what keeps a round open.
@@ -103,7 +103,9 @@ func (n *Node) tickRecovery() {
 	case r.diverged:
 	case n.caughtUp() && n.last.Index > 0 && !n.outdated():
 		r.endRound()
-	case r.nonce == 0 && n.leader == raft.None && n.ticks-r.closed >= roundTicks:
+	case n.leader != raft.None: // A round can end a term, so rounds that came at every pause would leave no leader time to work.
+		r.closed = n.ticks
+	case r.nonce == 0 && n.ticks-r.closed >= roundTicks:
 		n.beginRound()
 	}
 	if r.nonce == 0 {

@@ -317,7 +317,7 @@ func TestLearnerThatIsStillRecoveringGetsNoVote(t *testing.T) {
 		s.run(1)
 	}
 	s.blocked = func(_, to string, m Message) bool {
-		return to == learner.name && m.raft.GetType() == raftpb.MsgApp && len(learner.disk.entries) > 0
+		return to == learner.name && len(m.raft.GetEntries()) > 0 && m.raft.GetIndex() > 0
 	}
 	s.on(leader, func(n *Node) {
 		_, _ = n.ProposeMembership(n.membership.With(entry.Replica{Name: learner.name, Learner: true}))

@@ -41,6 +41,7 @@ type peer struct {
 	unanswered []uint64
 	pace       pace
 	route      route
+	stream     *stream // or nil
 	liveness   liveness
 }
 
@@ -67,6 +68,8 @@ func (n *Node) Receive(from string, m Message) {
 		n.receiveRaft(p, m)
 	case m.kind == kindOrder:
 		n.hearOrder(p, m)
+	case m.kind == kindOrderOnce:
+		n.hearOrderOnce(p, m)
 	case m.kind == kindFed:
 		n.hearFed(m)
 	case !n.hearGenerations(p, m):
@@ -187,6 +190,7 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 			}
 		}
 		n.step(m.raft)
+		n.noteLeadersEntries(p, m.raft)
 	case raftpb.MsgSnap:
 		n.hearOffer(p, m.raft)
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -211,33 +215,36 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 	}
 }
 
-// acknowledge drops the empty appends with which Raft announces a commit. They
-// would double the messages, and the next entry or heartbeat says the same.
-// A new membership cannot wait so long: without it the others may be unable to elect.
 func (n *Node) acknowledge(m *raftpb.Message) {
 	if n.mustNotCommit(m) {
 		n.noteHolder(m)
 		return
 	}
-	n.dropEmpty = !m.GetReject() && n.commit >= n.membershipIndex
 	n.step(m)
-	n.drain()
-	n.dropEmpty = false
 }
 
+// toldCommit is the commit index that followers may know of. They apply nothing before the leader has written it, which
+// entriesLost counts on. Only a membership cannot wait.
+func (n *Node) toldCommit(commit uint64) uint64 {
+	return min(commit, max(n.durable.Index, n.membershipIndex))
+}
+
+// maySend reports whether Raft's messages may go to a peer.
+func (n *Node) maySend(p *peer) bool { return p.got != 0 && !p.uninformed }
+
 func (n *Node) sendRaft(m *raftpb.Message) {
-	// Followers apply nothing before the leader has written it, which entriesLost counts on. Only a membership cannot wait.
-	if written := max(n.durable.Index, n.membershipIndex); m.GetCommit() > written {
-		m.Commit = &written
+	if told := n.toldCommit(m.GetCommit()); told < m.GetCommit() {
+		m.Commit = &told
 	}
 	switch p, appends := n.member(m.GetTo()), m.GetType() == raftpb.MsgApp; {
 	case p == nil: // the phantom
-	case p.got == 0 || p.uninformed:
+	case !n.maySend(p):
 		n.askForToken(p)
-	case appends && n.dropEmpty && len(m.GetEntries()) == 0:
-	case appends && n.feeds(p):
-		n.holdForFeeder(p, m)
+	case appends && p.route.matched: // a stream carries its entries
 	default:
+		if appends && m.GetIndex() < n.applied {
+			m.Entries = nil // They start with a blank.
+		}
 		n.send(p, Message{kind: kindRaft, token: p.got, raft: m})
 	}
 }

@@ -77,6 +77,7 @@ type machine struct {
 	checked     uint64     // how much of its log is known to be the ledger's
 	writes      []Write
 	applies     []Apply
+	backlogs    []*Backlog
 	transfer    *transfer
 	resume      *Install
 	earlier     *Earlier
@@ -112,6 +113,9 @@ type sim struct {
 	blocked func(from, to string, m Message) bool
 	// hears, if set, loses the packets between some machines, and can tell a twin from its original.
 	hears func(from, to *machine) bool
+
+	// watch, if set, stands between each node that starts and its log.
+	watch func(Log) Log
 
 	// onApply, if set, takes the place of the check that no committed entry is lost.
 	onApply func(*machine, *raftpb.Entry)
@@ -167,6 +171,9 @@ func (s *sim) start(m *machine) {
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Earlier, m.earlier = m.earlier, nil
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
+	if s.watch != nil {
+		cfg.Log = s.watch(cfg.Log)
+	}
 	cfg.Rand, cfg.Logger = rand.New(rand.NewPCG(s.rand.Uint64(), 2)), slog.New(slog.DiscardHandler)
 	if s.rand.IntN(2) == 0 { // Otherwise its clock is far behind.
 		cfg.Started = time.UnixMilli(int64(s.now))
@@ -209,7 +216,7 @@ func (s *sim) crash(m *machine) {
 			break
 		}
 	}
-	m.node, m.writes, m.applies, m.frozen = nil, nil, nil, false
+	m.node, m.writes, m.applies, m.backlogs, m.frozen = nil, nil, nil, nil, false
 }
 
 // forget restarts a replica on another disk.
@@ -245,12 +252,8 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	f(m.node)
 	out := m.node.Output()
 	m.writes, m.applies = append(m.writes, out.Writes...), append(m.applies, out.Applies...)
-	for _, message := range out.Messages {
-		// A replica has addresses only for its membership.
-		if _, isMember := m.node.known.Replica(message.To); isMember {
-			s.send(m, message)
-		}
-	}
+	m.backlogs = append(m.backlogs, out.Backlogs...)
+	s.sendAll(m, out.Messages)
 	for _, read := range out.Reads {
 		if need := s.reads[binary.BigEndian.Uint64(read.RequestCtx)]; read.Index < need.Index && s.current(m) && !s.history.Replaces(need.History()) {
 			s.violate("stale read: %s was given index %d after %d was applied", m.name, read.Index, need.Index)
@@ -281,6 +284,15 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		s.violate("%s says that it has caught up, and still counts as a lost disk", m.name)
 	}
 	m.forgetful = m.forgetful && (status.Recovering || s.rules.skipRecovery && len(m.disk.entries) < len(s.committed))
+}
+
+func (s *sim) sendAll(from *machine, messages []Message) {
+	for _, message := range messages {
+		// A replica has addresses only for its membership.
+		if _, isMember := from.node.known.Replica(message.To); isMember {
+			s.send(from, message)
+		}
+	}
 }
 
 func (s *sim) send(from *machine, m Message) {
@@ -318,8 +330,15 @@ func (s *sim) deliver() {
 	}
 }
 
-// work finishes some of a replica's writes and applies.
+// work finishes some of a replica's backlogs, writes and applies.
 func (s *sim) work(m *machine) {
+	for len(m.backlogs) > 0 && !m.frozen && s.rand.Float64() >= s.lateness {
+		b := m.backlogs[0]
+		m.backlogs = m.backlogs[1:]
+		s.count("backlogs")
+		s.sendAll(m, b.Read(m.disk))
+		s.on(m, func(n *Node) { n.Sent(b) })
+	}
 	for len(m.writes) > 0 && !m.frozen && s.now%max(m.slowness, 1) == 0 && s.rand.Float64() >= s.lateness {
 		w := m.writes[0]
 		m.writes = m.writes[1:]

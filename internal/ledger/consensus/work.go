@@ -47,6 +47,8 @@ type Output struct {
 	Messages []Message
 	Writes   []Write
 	Applies  []Apply
+	// Backlogs may be read in any order, and beside all other work.
+	Backlogs []*Backlog
 	// Reads answer calls of Read.
 	Reads []raft.ReadState
 	// Repair fills Config.Gap. Once it is written, the node is to be started again.
@@ -93,7 +95,7 @@ func (n *Node) respond(m *raftpb.Message) {
 // Output returns the work that has built up since the last call.
 func (n *Node) Output() Output {
 	out := n.out
-	n.out, n.oldReads = Output{}, 0
+	n.out = Output{}
 	return out
 }
 
@@ -121,6 +123,7 @@ func (n *Node) drain() {
 			n.state.Term, n.state.Vote, n.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
 		n.out.Reads = append(n.out.Reads, ready.ReadStates...)
+		n.readMatches()
 		for _, m := range ready.Messages {
 			switch {
 			case m.GetTo() == raft.LocalAppendThread:
@@ -134,7 +137,7 @@ func (n *Node) drain() {
 			}
 		}
 	}
-	n.sendOrders(false)
+	n.replicate()
 	if n.noteWhole(); n.progress.due || !n.known.Same(n.saved) {
 		n.push(Write{})
 	}
@@ -177,7 +180,7 @@ func (n *Node) write(m *raftpb.Message) {
 	}
 	if len(w.Entries) > 0 {
 		n.unwritten.add(w.Entries, n.last.Index)
-		n.creditFed(w.Entries)
+		n.noteGrowth(w.Entries)
 		n.noteAppended(w.Entries)
 		w.last, w.rewrites = n.last, n.unwritten.rewrites
 	} else if len(w.responses) == 0 && n.state == n.written {

@@ -5,20 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 )
 
-// catchUpRate, in bytes a second, paces a replica that copies old entries,
-// and so the leader that reads them. It is over twice the rate of 64,000 verdicts.
-const catchUpRate = 160 << 20
-
 func (e *engine) writeLoop() error {
-	pace := rate.NewLimiter(catchUpRate, catchUpRate/4)
 	for writes := e.writes.takeAll(e.ctx); writes != nil; writes = e.writes.takeAll(e.ctx) {
 		began := time.Now()
 		if i := slices.IndexFunc(writes, func(w consensus.Write) bool { return w.Install != nil }); i >= 0 {
@@ -36,23 +29,13 @@ func (e *engine) writeLoop() error {
 		if install := writes[len(writes)-1].Install; install != nil {
 			return e.install(install)
 		}
-		var written, copied int
-		for _, w := range writes {
-			for _, next := range w.Entries {
-				if written++; next.GetIndex() <= w.Commit {
-					copied += len(next.GetData())
-				}
-			}
-		}
-		if written > 0 {
+		written := slices.ContainsFunc(writes, func(w consensus.Write) bool { return len(w.Entries) > 0 })
+		if written {
 			e.metrics.syncs.Observe(time.Since(began).Seconds())
 			e.metrics.stages.Done(stages.Sync, began, 1)
 		}
-		if err := pace.WaitN(e.ctx, min(copied, pace.Burst())); err != nil {
-			return err
-		}
 		e.post(func() {
-			e.syncs.done(len(writes), written > 0)
+			e.syncs.done(len(writes), written)
 			for _, w := range writes {
 				e.node.Done(w.Receipt)
 			}

@@ -148,7 +148,16 @@ func (p *peers) congested(name string) bool {
 	return queue > congestedAt
 }
 
-func (p *peers) send(m *consensus.Message) error {
+func (p *peers) send(messages []consensus.Message) error {
+	for i := range messages {
+		if err := p.sendOne(&messages[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *peers) sendOne(m *consensus.Message) error {
 	link := p.all()[m.To]
 	if link == nil {
 		return nil

@@ -46,6 +46,13 @@ func (d *digests) add(next entry.Digest) {
 	d.latest, d.byIndex[next.After.Index%keptDigests] = next, next
 }
 
+// has reports whether the marked command is one of them.
+func (d *digests) has(m entry.Mark) bool {
+	d.Lock()
+	defer d.Unlock()
+	return d.byIndex[m.Index%keptDigests].After == m
+}
+
 // Digest returns that of the last command applied. It is zero until one is applied after Open.
 func (s *Store) Digest() entry.Digest {
 	s.digests.Lock()

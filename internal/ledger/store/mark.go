@@ -25,6 +25,8 @@ func (s *Store) Honours(m entry.Mark) (bool, error) {
 		return true, nil
 	case m.Index > applied.Index:
 		return false, nil
+	case s.digests.has(m): // Every request has marks, and one that is half a second old may be only on disk.
+		return true, nil
 	}
 	entries, err := s.Entries(m.Index, m.Index+1, 0)
 	if errors.Is(err, raft.ErrCompacted) {

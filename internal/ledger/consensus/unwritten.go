@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// unwritten is the end of the log that may not be on disk yet.
+type unwritten struct {
+	entries []*raftpb.Entry
+	// rewrites counts the writes that have replaced entries. Until the last of them is done, the disk may show an earlier log.
+	rewrites int
+	// cuts has the first index of each of those that is not done, in order.
+	cuts []uint64
+}
+
+// add notes a write's entries, which follow or replace a log that ends at the given index.
+func (u *unwritten) add(entries []*raftpb.Entry, end uint64) {
+	if first := entries[0].GetIndex(); first <= end {
+		u.rewrites++
+		u.cuts = append(u.cuts, first)
+		u.entries = slices.DeleteFunc(u.entries, func(e *raftpb.Entry) bool { return e.GetIndex() >= first })
+	}
+	u.entries = append(u.entries, entries...)
+}
+
+func (u *unwritten) done(r Receipt) {
+	u.cuts = u.cuts[max(0, len(u.cuts)-(u.rewrites-r.rewrites)):]
+	if r.rewrites == u.rewrites {
+		u.entries = slices.DeleteFunc(u.entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= r.last.Index })
+	}
+}
+
+// entries returns the log from lo to before hi, written or not, or nil if it cannot give them all.
+func (n *Node) entries(lo, hi uint64) (entries []*raftpb.Entry) {
+	if lo >= hi || hi > n.last.Index+1 {
+		return nil
+	}
+	firstUnwritten := n.last.Index + 1 - uint64(len(n.unwritten.entries))
+	for lo < min(hi, firstUnwritten) {
+		written, err := n.cfg.Log.Entries(lo, min(hi, firstUnwritten), maxApplyBytes)
+		if err != nil {
+			return nil
+		}
+		entries, lo = append(entries, written...), lo+uint64(len(written))
+	}
+	if lo < hi {
+		entries = append(entries, n.unwritten.entries[lo-firstUnwritten:hi-firstUnwritten]...)
+	}
+	return entries
+}
+
+// termOf returns the term of an entry, written or not, or false if the log cannot give it.
+func (n *Node) termOf(index uint64) (uint64, bool) {
+	firstUnwritten := n.last.Index + 1 - uint64(len(n.unwritten.entries))
+	switch {
+	case index > n.last.Index:
+		return 0, false
+	case index >= firstUnwritten:
+		return n.unwritten.entries[index-firstUnwritten].GetTerm(), true
+	}
+	term, err := n.cfg.Log.Term(index)
+	return term, err == nil
+}
