@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/pack/packtest"
 )
 
 // landsWithin is no multiple of the minute between the backup's ordinary sweeps, which would hide a missing last listing.
@@ -89,5 +90,34 @@ func TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged(t *testing.T) {
 		require.False(t, s.saysPurged(), "it may have sent an upload as it woke")
 		time.Sleep(15 * time.Second)
 		require.True(t, s.saysPurged())
+	})
+}
+
+func TestTheLastListingIsMadeAgainOnceALockHasEnded(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShippingPromptly(t, 1)
+		s.takeArchive(s.member())
+		s.save(forgotten)
+		remove(t, s.Client(), "nobody") // It makes the replica pack its log.
+		awaitPurge(t, s.Cluster)
+		time.Sleep(2 * time.Minute)
+		late := s.archivedVerdicts()
+		remove(t, s.Client(), forgotten)
+		awaitPurge(t, s.Cluster)
+
+		time.Sleep(landsWithin - 5*time.Second)
+		for name, purged := range s.archivedVerdicts() { // The late upload becomes an earlier version.
+			require.NoError(t, pack.PutObject(t.Context(), s.archive, name.(string), late[name].([]byte)))
+			require.NoError(t, pack.PutObject(t.Context(), s.archive, name.(string), purged.([]byte)))
+		}
+		s.archive.Locked.Store(true)
+		time.Sleep(2 * time.Minute)
+		require.False(t, s.saysPurged())
+		require.Equal(t, []string{"north"}, s.member().PartlyListed.Except)
+
+		s.archive.Locked.Store(false)
+		time.Sleep(time.Minute)
+		require.True(t, s.saysPurged())
+		require.Empty(t, packtest.Stored{}.AddArchive(t, s.archive).Holding([]byte(forgotten)))
 	})
 }

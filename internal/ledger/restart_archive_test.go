@@ -3,6 +3,8 @@ package ledger_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack"
@@ -221,5 +224,88 @@ func TestAnIdleClonesEarlyPiecesDoNotHideTheLedgers(t *testing.T) {
 		last := save(t, c, proposal(c, "north", "bob"))
 		time.Sleep(3 * time.Second)
 		require.Equal(t, last.Seq, s.backedUp())
+	})
+}
+
+func TestTheBackupKeepsUpThroughRestartsInARow(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Minute
+		for restart := range 4 { // Each comes before the last one's wait for the archive is over.
+			s.restartWith(s.archive)
+			packed, err := store.ReadSnapshot(s.Nodes[0].Disk, ledgertest.Dir)
+			require.NoError(t, err)
+			s.save(forgotten)
+			remove(t, s.Client(), forgotten)
+			var last ledger.Saved
+			for range 100 {
+				last = s.save("ann")
+				time.Sleep(200 * time.Millisecond)
+			}
+			time.Sleep(3 * time.Second)
+			now, err := store.ReadSnapshot(s.Nodes[0].Disk, ledgertest.Dir)
+			require.NoError(t, err)
+			require.Greater(t, now.Index, packed.Index, "the erasure has the log packed")
+			require.Equal(t, last.Seq, s.backedUp(), "after restart %d", restart)
+		}
+	})
+}
+
+func TestARestartOfMostReplicasHoldsUpNoPurge(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 3)
+		s.save(forgotten)
+		remove(t, s.Client(), "nobody") // It makes the replicas pack their logs.
+		awaitPurge(t, s.Cluster)
+		time.Sleep(time.Minute)
+		before := s.archivedVerdicts()
+		holder, err := pack.ReadHolder(t.Context(), s.archive)
+		require.NoError(t, err)
+
+		_, followers := s.Roles()
+		ledgertest.PowerCut(100, followers...)
+		for _, n := range followers {
+			n.Start()
+		}
+		time.Sleep(time.Minute)
+		later, err := pack.ReadHolder(t.Context(), s.archive)
+		require.NoError(t, err)
+		require.NotEqual(t, holder.Epoch, later.Epoch)
+		remove(t, s.Client(), forgotten)
+		awaitPurge(t, s.Cluster)
+		require.NotEqual(t, before, s.archivedVerdicts())
+	})
+}
+
+// slowToRead takes a while to open each object of the list.
+type slowToRead struct{ pack.Archive }
+
+func (a slowToRead) Open(ctx context.Context, name string) (io.ReaderAt, int64, error) {
+	if strings.HasPrefix(name, "list-") {
+		time.Sleep(time.Second)
+	}
+	return a.Archive.Open(ctx, name)
+}
+
+func TestALongListDoesNotDelayTheReturnAfterARestart(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		for i := range 160 {
+			remove(t, s.Client(), fmt.Sprint("guest ", i))
+			time.Sleep(200 * time.Millisecond)
+		}
+		names, err := s.archive.List(t.Context(), "list-")
+		require.NoError(t, err)
+		require.Greater(t, len(names), 150)
+
+		s.Nodes[0].Stop()
+		s.Nodes[0].Archive = slowToRead{s.archive}
+		began := time.Now()
+		s.Nodes[0].Start()
+		c := s.NewClient(identity.Coordinator)
+		_, err = c.Head(patient(t), "north")
+		require.NoError(t, err)
+		require.Less(t, time.Since(began), 5*time.Second)
 	})
 }

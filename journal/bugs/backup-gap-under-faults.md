@@ -1,8 +1,18 @@
 # The archive's backup stood at a gap for 100 s
 
-**Found by** the tester of [the last check](../last-check-0.7.0.md) (a model). **Open,** with no script or test that repeats it.
+**Found by** the tester of [the last check](../last-check-0.7.0.md), and [again](../testers-scripts-0.8.0.md) with a healthy bucket. Both were models.
 
-**How it showed.** Five replicas had a new leader about every 5 s, and their bucket failed for half of the time. Three fetches in 54 s all ended at entry 988, while the log reached 3,808. A run with three replicas had a like gap.
-Both healed by themselves, and the buckets then held every verdict.
+**How it showed.** Three epochs began in 42 s. For 110 s `backup fetch` ended at entry 938, while the log passed 4,155. It then healed by itself.
 
-**Cause.** Not traced. The replicas had archived only 2 of 10 packs.
+**Cause.** Each epoch waits 30 s before it may put a base, and ships early pieces meanwhile. A recovery took the early pieces of one epoch only, and each epoch shipped from its
+own last pack. So once the log had been packed during one wait, as an erasure has it, the next epoch's pieces began after a gap.
+
+**Fix.** From cluster version 4, a run's name also gives the last early piece that is of its own log. Where the run counts, so does that epoch up to that piece, and so on back.
+
+**Not done.** Carrying the 30 s over from one epoch to the next would end the wait sooner. But a clone of a waiting ledger would then end its wait at the same moment as the original.
+
+**Cost.** One more listing for each leader that ships early.
+
+**Left.** The first report also had a bucket that failed half of the time, and a new leader every 5 s. That was not run again. A leader that packs entries which it could not ship still leaves a gap until its next base.
+
+**Test.** `TestTheBackupKeepsUpThroughRestartsInARow`, which lacked every verdict after the second restart.

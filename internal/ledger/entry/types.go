@@ -214,6 +214,8 @@ type Member struct {
 	PartlyPurged PartialPurge `json:"partly_purged,omitzero"`
 	// UnlistedFrom is the first revision of a removal whose data a late upload may yet bring back to the archive, or 0 if none can.
 	UnlistedFrom uint64 `json:"unlisted_from,omitzero"`
+	// PartlyListed has the later removals that no upload can undo either, while locked packs hold up other tenants'.
+	PartlyListed PartialPurge `json:"partly_listed,omitzero"`
 	// BackupUnfinished says that it leads, and knows of no whole backup under the present keys.
 	BackupUnfinished bool `json:"backup_unfinished,omitzero"`
 	// ArchiveProblem says why its archive does not work. It saves verdicts all the same.

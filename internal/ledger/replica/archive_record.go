@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/rand"
 	"fmt"
+	"reflect"
 	"time"
 
 	"regioncheck/internal/ledger/entry"
@@ -17,7 +18,7 @@ func (e *engine) changeArchiveRecord(edit func(*store.ArchiveRecord)) error {
 	}
 	edited := record
 	edit(&edited)
-	if edited == record {
+	if reflect.DeepEqual(edited, record) {
 		return nil
 	}
 	txn, err := edited.Txn(rev)

@@ -40,6 +40,16 @@ type lastLister struct {
 	waits []lateWait
 	// tombstonesAt is when a wait is next begun for the tombstones' sake, if there is no other.
 	tombstonesAt time.Time
+	// locked is the last wait whose listing finished for only some tenants, unless a later one has finished for all.
+	locked *lockedListing
+}
+
+// A lockedListing is made again at retry, or once a pass has got further than purged, which shows that some lock has ended.
+type lockedListing struct {
+	wait   lateWait
+	err    error
+	retry  time.Time
+	purged uint64
 }
 
 // A lateWait is step 2 for the removals up to rev.
@@ -59,14 +69,14 @@ func (e *engine) lastListingLoop() {
 	}
 }
 
-// unlistedFrom is a Member's UnlistedFrom.
-func (e *engine) unlistedFrom() uint64 {
+// unlistedFrom is a Member's UnlistedFrom and PartlyListed.
+func (e *engine) unlistedFrom() (uint64, entry.PartialPurge) {
 	record, _, err := e.store.ArchiveRecord()
 	hasArchive := e.cfg.Archive != nil || record.Used || err != nil
 	if !hasArchive || !lastListings.On(e.store.Applied().Version) {
-		return 0
+		return 0, entry.PartialPurge{}
 	}
-	return record.LastListedRev + 1
+	return record.LastListedRev + 1, record.PartlyListed
 }
 
 func (l *lastLister) step(ctx context.Context) error {
@@ -84,19 +94,29 @@ func (l *lastLister) step(ctx context.Context) error {
 	if err := l.beginWait(ctx, record.LastListedRev); err != nil {
 		return err
 	}
-	if len(l.waits) == 0 || time.Now().Before(l.waits[0].ends) {
-		return nil
+	switch now := time.Now(); {
+	case len(l.waits) > 0 && !now.Before(l.waits[0].ends):
+		if err := l.listAgain(ctx, l.waits[0], record.LastListedRev); err != nil {
+			return err
+		}
+		l.waits = l.waits[1:]
+	case l.locked != nil && (now.After(l.locked.retry) || l.purger.Purged() > l.locked.purged):
+		if err := l.listAgain(ctx, l.locked.wait, record.LastListedRev); err != nil {
+			return err
+		}
 	}
-	if err := l.listAgain(ctx, l.waits[0], record.LastListedRev); err != nil {
-		return err
+	if l.locked != nil {
+		return l.locked.err
 	}
-	l.waits = l.waits[1:]
 	return nil
 }
 
 // beginWait takes step 1, if there is anything new to wait for.
 func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
 	awaitedRev := listedRev
+	if l.locked != nil {
+		awaitedRev = max(awaitedRev, l.locked.wait.rev)
+	}
 	if len(l.waits) > 0 {
 		awaitedRev = max(awaitedRev, l.waits[len(l.waits)-1].rev)
 	}
@@ -154,7 +174,7 @@ func (l *lastLister) purgedByAll(ctx context.Context, rev uint64) (_ uint64, hea
 	return rev, true
 }
 
-// listAgain takes step 3.
+// listAgain takes step 3, for every tenant that no lock holds up.
 func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uint64) error {
 	if wait.rev <= listedRev {
 		if err := l.purger.DeleteLateParts(ctx, wait.tombstones); !errors.Is(err, pack.ErrKept) { // A lock is no failure until it holds up a purge.
@@ -168,11 +188,23 @@ func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uin
 	if err := l.purger.DeleteLateParts(ctx, wait.tombstones); err != nil {
 		return err
 	}
-	if err := l.purger.PurgeLatePacks(ctx, listedRev, wait.rev); err != nil {
-		return err
+	began, purged := time.Now(), l.purger.Purged()
+	partly, failure := l.purger.PurgeLatePacks(ctx, listedRev, wait.rev)
+	if partly.Rev == 0 {
+		return failure
 	}
-	if err := l.changeArchiveRecord(func(r *store.ArchiveRecord) { r.LastListedRev = max(r.LastListedRev, wait.rev) }); err != nil {
+	if err := l.changeArchiveRecord(func(r *store.ArchiveRecord) {
+		if failure != nil {
+			r.PartlyListed = partly
+		} else {
+			r.LastListedRev, r.PartlyListed = max(r.LastListedRev, wait.rev), entry.PartialPurge{}
+		}
+	}); err != nil {
 		return fmt.Errorf("%w: %w", store.ErrBehind, err)
+	}
+	l.locked = nil
+	if failure != nil {
+		l.locked = &lockedListing{wait: wait, err: failure, retry: store.RetryAfterLock(began), purged: purged}
 	}
 	return nil
 }

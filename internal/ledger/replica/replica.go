@@ -295,7 +295,7 @@ func (r *Replica) member() entry.Member {
 		m.Packed, m.ArchiveProblem = e.store.Snapshot().Index, e.archiveProblem()
 		m.BackupUnfinished = m.Leads && e.backupUnfinished()
 		m.Purged, m.PartlyPurged, m.Purging = e.purgeProgress(m.Leads)
-		m.UnlistedFrom = e.unlistedFrom()
+		m.UnlistedFrom, m.PartlyListed = e.unlistedFrom()
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
 		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.packProblem())
 		if m.Problem == "" && len(e.lacking()) > 0 {

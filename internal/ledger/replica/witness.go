@@ -140,7 +140,7 @@ func (e *engine) compareWithBackup() error {
 		return err
 	}
 	if stopped || !mayHaveServed {
-		if err := e.compareWithList(claim, stopped || gaveUp); err != nil {
+		if err := e.compareWithList(claim, record.ComparedIn, stopped || gaveUp); err != nil {
 			return err
 		}
 	}

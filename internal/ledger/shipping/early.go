@@ -1,10 +1,14 @@
 package shipping
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
@@ -13,8 +17,14 @@ import (
 // early pieces, which have its epoch in their names and replace nothing. They count only while nobody has gone on with the series
 // since, or once their epoch holds the archive. So a running ledger voids its clone's with its next piece, and then sweeps them away.
 
+// If the ledger restarts again during that wait, its log may no longer have the entries of the first run. So a run names the last
+// early piece that it found to be of its own log, and wherever it counts, that piece's epoch counts up to there.
+
+var linkedRuns = version.Since(version.V4, "early pieces of the backup that go on from an earlier epoch's")
+
 // earlyFile has a dot, so that an early piece is parsed as rows which no base names, unless admitEarly finds that it counts.
-const earlyFile = "early.%x.%d"
+// A linkSuffix may follow it.
+const earlyFile, linkSuffix = "early.%x.%d", ".%x.%d"
 
 // A run is the early pieces of one epoch.
 type run struct {
@@ -27,6 +37,14 @@ func (o object) run() (r run, early bool) {
 	r.series = o.series
 	_, err := fmt.Sscanf(o.file, earlyFile, &r.epoch, &r.from)
 	return r, err == nil
+}
+
+// A link stands for an epoch's early pieces up to an entry.
+type link struct{ epoch, upTo uint64 }
+
+func (o object) link() (l link, linked bool) {
+	_, err := fmt.Sscanf(o.file, earlyFile+linkSuffix, new(uint64), new(uint64), &l.epoch, &l.upTo)
+	return l, err == nil
 }
 
 // NewEarlyWriter is for a leader that NewWriter has refused with store.ErrWatching. The writer must not Compact, and ends with the wait.
@@ -47,7 +65,33 @@ func NewEarlyWriter(ctx context.Context, leader Leader) (*Writer, error) {
 		return nil, err
 	}
 	w.pieceFile = fmt.Sprintf(earlyFile, epoch, w.Reach())
-	return w, nil
+	if !linkedRuns.On(leader.Store.Applied().Version) {
+		return w, nil
+	}
+	earlier, err := w.lastEarlyPiece(ctx)
+	if earlier.upTo != 0 {
+		w.pieceFile += fmt.Sprintf(linkSuffix, earlier.epoch, earlier.upTo)
+	}
+	return w, err
+}
+
+// lastEarlyPiece finds the furthest that ends with an entry of the leader's log.
+func (w *Writer) lastEarlyPiece(ctx context.Context) (link, error) {
+	listed, err := w.list(ctx)
+	if err != nil {
+		return link{}, err
+	}
+	slices.SortFunc(listed, func(a, b object) int { return cmp.Compare(b.last, a.last) })
+	for _, o := range listed.of(w.series, kindRows) {
+		r, early := o.run()
+		if o.kind = kindPiece; !early || !o.stamped() {
+			continue
+		}
+		if fits, err := w.leader.fits(o); fits || err != nil {
+			return link{r.epoch, o.last}, err
+		}
+	}
+	return link{}, nil
 }
 
 // admitEarly makes ordinary pieces of one run, among those that count. That is the one whose verdicts and changes go furthest,
@@ -88,8 +132,26 @@ func (all objects) admitEarly(ctx context.Context, archive pack.Archive) error {
 			best, bestWork, bestEnd = places, work, end
 		}
 	}
-	for _, i := range best {
-		all[i].kind = kindPiece
-	}
+	all.admit(best, math.MaxUint64, runs)
 	return nil
+}
+
+// admit makes ordinary pieces of those at the places that end by an entry, and of all that they go on from.
+func (all objects) admit(places []int, upTo uint64, runs map[run][]int) {
+	links := map[link]series{}
+	for _, i := range places {
+		if o := &all[i]; o.kind != kindPiece && o.last <= upTo {
+			o.kind = kindPiece
+			if l, linked := o.link(); linked {
+				links[l] = o.series
+			}
+		}
+	}
+	for l, s := range links {
+		for r, earlier := range runs {
+			if r.series == s && r.epoch == l.epoch {
+				all.admit(earlier, min(upTo, l.upTo), runs)
+			}
+		}
+	}
 }

@@ -50,6 +50,8 @@ type Step struct {
 	AfterMs  int64 `json:"after_ms"`
 	// UnmeasuredMs is how long the ledger was stopped before that instant, on the word of the wall clocks alone.
 	UnmeasuredMs int64 `json:"unmeasured_ms,omitzero"`
+	// RanThrough says that a replica ran in both epochs, and measured the step. It is recorded from cluster version 4 on.
+	RanThrough bool `json:"ran_through,omitzero"`
 	// Heads has the number of each tenant's last verdict before the step, if the date Leaps or a history Begins.
 	Heads map[string]uint64 `json:"heads,omitempty"`
 	// Begins is the history of a restore or a force, if this is its first epoch. Chains then has those of the Heads.

@@ -32,6 +32,8 @@ type ArchiveRecord struct {
 	LackedIn   uint64 `json:"lacked_in,string,omitzero"`
 	// LastListedRev is the last removal whose data no late upload can have brought back. Release 0.7.0 drops it.
 	LastListedRev uint64 `json:"last_listed_rev,string,omitzero"`
+	// PartlyListed goes further, while locked packs hold some tenants' removals up.
+	PartlyListed entry.PartialPurge `json:"partly_listed,omitzero"`
 	// Watch is the last wait for the holder of an earlier epoch to stand still.
 	Watch HolderWatch `json:"watch,omitzero"`
 }

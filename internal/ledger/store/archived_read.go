@@ -19,7 +19,7 @@ import (
 
 const (
 	listReadsAtOnce = 16
-	// A new leader writes the whole list again, and then deletes up to listPieces objects, one by one.
+	// A new leader writes the whole list again, and then deletes up to listPieces objects.
 	listReadTries, listReadPause = 60, 500 * time.Millisecond
 )
 
@@ -115,13 +115,17 @@ func readListObjects(ctx context.Context, archive pack.Archive, prefix string, f
 	}
 }
 
-func readListOnce(ctx context.Context, archive pack.Archive, prefix string, founding uint64, signers identity.Signers) (objects []*listObject, _ error) {
+func readListOnce(ctx context.Context, archive pack.Archive, prefix string, founding uint64, signers identity.Signers) ([]*listObject, error) {
 	names, err := archive.List(ctx, prefix)
 	if err != nil {
 		return nil, fmt.Errorf("list the archive: %w", err)
 	}
 	slices.Sort(names)
-	objects = make([]*listObject, len(names))
+	return readNamed(ctx, archive, names, founding, signers)
+}
+
+func readNamed(ctx context.Context, archive pack.Archive, names []string, founding uint64, signers identity.Signers) ([]*listObject, error) {
+	objects := make([]*listObject, len(names))
 	return objects, parallel.Try(listReadsAtOnce, names, func(i int, name *string) error {
 		content, err := readObject(ctx, archive, *name)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pack.ErrReplaced) {

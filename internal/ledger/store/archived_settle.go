@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
@@ -171,11 +172,11 @@ func (a *ListArchiver) settle(ctx context.Context) error {
 		return slices.ContainsFunc(a.pieces, func(p listPiece) bool { return p.name == name })
 	}
 	last := fmt.Sprintf(listName, a.series.prefix, a.writtenRev, a.writtenRev)
-	for _, name := range slices.DeleteFunc(survey.spent, inSeries) {
-		if name < last {
-			_ = archive.Delete(ctx, name) // One that is left does no harm.
+	parallel.AtMost(listReadsAtOnce, slices.DeleteFunc(survey.spent, inSeries), func(_ int, name *string) {
+		if *name < last {
+			_ = archive.Delete(ctx, *name) // One that is left does no harm.
 		}
-	}
+	})
 	if err := unlist(ctx, archive, slices.DeleteFunc(survey.settled, inSeries)); err != nil {
 		return err
 	}

@@ -8,9 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/steady"
 )
+
+var survivorsRecorded = version.Since(version.V4, "epochs that say whether a replica ran through their start")
 
 // applyEpoch starts an epoch. From cluster version 2 on, it also records in the catalog what the date did.
 func (s *Store) applyEpoch(batch *pebble.Batch, next *Applied, command entry.Command) error {
@@ -34,6 +37,7 @@ func (s *Store) applyEpoch(batch *pebble.Batch, next *Applied, command entry.Com
 		lastMs = max(lastMs, epoch.LastMs)
 	}
 	step := steady.Between(epoch.ID, lastMs, epoch.Measured, command.TimeMs)
+	step.RanThrough = epoch.Measured && survivorsRecorded.On(next.Version)
 	if step.Leaps() {
 		if step.Heads, err = s.lastNumbers(); err != nil {
 			return err

@@ -44,6 +44,11 @@ type passage struct {
 	retry time.Time
 }
 
+// RetryAfterLock returns when to repeat a try that began then, and has just met a locked version.
+func RetryAfterLock(began time.Time) time.Time {
+	return began.Add(min(lockedRest*time.Since(began), time.Hour))
+}
+
 // holdsUpOnlyItself reports whether other packs can be purged after one has ended with this error.
 func holdsUpOnlyItself(err error) bool {
 	return err == nil || pack.Lost(err) || errors.Is(err, pack.ErrKept)
@@ -146,7 +151,7 @@ func (p *pass) visitAll(ctx context.Context, visits []visit) error {
 		if began := time.Now(); !tried || last.err != nil && began.After(last.retry) {
 			last = passage{err: p.onPack(ctx, v.info, v.work)}
 			if errors.Is(last.err, pack.ErrKept) {
-				last.retry = began.Add(min(lockedRest*time.Since(began), time.Hour))
+				last.retry = RetryAfterLock(began)
 			}
 			p.passed.Store(v.info.Sum, last)
 		}

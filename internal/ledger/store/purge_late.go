@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
 
@@ -36,36 +39,57 @@ func (p *Purger) keeps(info *pack.Info) bool {
 }
 
 // PurgeLatePacks purges the packs that may have landed since a pass visited them for the removals after one revision and up to another.
-func (p *Purger) PurgeLatePacks(ctx context.Context, after, upTo uint64) error {
+// If locks are all that it fails for, it also says whose data has gone all the same. It leaves no lock to the passes, which do not
+// look again at a pack that they have seen clean.
+func (p *Purger) PurgeLatePacks(ctx context.Context, after, upTo uint64) (entry.PartialPurge, error) {
 	snap := p.store.Snapshot() // first, so that a pack which is archived meanwhile shows its earlier version or counts as unarchived
 	listed, replaced, err := pack.ListReplaced(ctx, p.store.opts.Archive)
 	if err != nil {
-		return err
+		return entry.PartialPurge{}, err
 	}
 	var visits []visit
 	for _, stray := range pack.Unnamed(pack.Unnamed(listed, snap.Packs), p.store.Snapshot().Packs) { // Such as one that has landed after it had expired.
 		visits = append(visits, visit{&stray, func(ctx context.Context, j job) error { return j.purgeStray(ctx, stray) }})
 	}
+	strays := len(visits)
 	for i := range snap.Packs {
 		// If a pack's first put has landed late, it is the current version, or the pack's upload has made it an earlier one.
 		if info, archived := &snap.Packs[i], i < snap.Archived; !archived || replaced[info.Sum] {
 			visits = append(visits, visit{info, func(ctx context.Context, j job) error { return unlessLost(j.purgeObject(ctx, info, archived, after)) }})
 		}
 	}
-	return parallel.Try(packsAtOnce, visits, func(_ int, v *visit) error {
-		err := p.onPack(ctx, v.info, v.work)
-		switch purged := p.Purged(); {
-		case err == nil || !holdsUpOnlyItself(err):
-			return err
-		case purged < upTo: // A pass has yet to finish, and names the tenants that wait.
+	failures := make([]error, len(visits))
+	err = parallel.Try(packsAtOnce, visits, func(i int, v *visit) error {
+		failures[i] = p.visitLate(ctx, v, after, upTo)
+		if i >= strays && errors.Is(failures[i], pack.ErrKept) { // A stray pack may be of any tenant.
 			return nil
-		case purged < p.Partly().Rev: // The lock may hold up only a later removal, whose passes will not look for these.
-			return p.onPack(ctx, v.info, func(ctx context.Context, j job) error {
-				return unlessLost(j.packs.PurgeEarlier(ctx, v.info, j.between(after, upTo)))
-			})
-		default:
-			return err
 		}
+		return failures[i]
+	})
+	if err != nil {
+		return entry.PartialPurge{}, err
+	}
+	var locked []*pack.Info
+	for i, failure := range failures {
+		if failure != nil {
+			locked = append(locked, visits[i].info)
+		}
+	}
+	partial := p.partialBeside(locked, after, upTo)
+	if len(partial.Except) == 0 {
+		return partial, nil
+	}
+	return partial, cmp.Or(failures...)
+}
+
+func (p *Purger) visitLate(ctx context.Context, v *visit, after, upTo uint64) error {
+	err := p.onPack(ctx, v.info, v.work)
+	if purged := p.Purged(); err == nil || !holdsUpOnlyItself(err) || purged < upTo || purged >= p.Partly().Rev {
+		return err
+	}
+	// The lock may hold up only a later removal.
+	return p.onPack(ctx, v.info, func(ctx context.Context, j job) error {
+		return unlessLost(j.packs.PurgeEarlier(ctx, v.info, j.between(after, upTo)))
 	})
 }
 

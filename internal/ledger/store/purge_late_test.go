@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -8,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/protocol/challenge"
 )
 
 func TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts(t *testing.T) {
@@ -55,7 +58,8 @@ func (l *indexed) listLast() {
 	tombstones, err := pack.Tombstones(l.t.Context(), l.archive)
 	require.NoError(l.t, err)
 	require.NoError(l.t, purger.DeleteLateParts(l.t.Context(), tombstones))
-	require.NoError(l.t, purger.PurgeLatePacks(l.t.Context(), 0, purger.Purged()))
+	_, err = purger.PurgeLatePacks(l.t.Context(), 0, purger.Purged())
+	require.NoError(l.t, err)
 }
 
 // objects returns the current versions of those with a prefix.
@@ -126,7 +130,7 @@ func TestATombstoneCostsNoSliceOfAPackThatIsWantedAgain(t *testing.T) {
 func (l *indexed) firstPut() map[string]any {
 	l.commit(saves(l.Applied().TimeMs + 10))
 	l.pack(l.t)
-	info := l.Snapshot().Packs[0]
+	info := l.Snapshot().Packs[l.Snapshot().Archived]
 	sent, err := disklog.ReadFile(l.opts.FS, l.packs.Path(&info))
 	require.NoError(l.t, err)
 	return map[string]any{info.Name(): sent}
@@ -179,10 +183,53 @@ func TestALockedFirstPutHoldsUpItsListingThoughALaterErasureWaitsForALockToo(t *
 			require.ErrorIs(t, purger.Purge(t.Context()), pack.ErrKept)
 			require.Greater(t, purger.Partly().Rev, first)
 
-			err := purger.PurgeLatePacks(t.Context(), 0, first)
+			_, err := purger.PurgeLatePacks(t.Context(), 0, first)
 			held := packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("guest 0."))
 			require.Equal(t, landed, len(held) > 0)
 			require.Equal(t, landed, err != nil, err)
 		})
 	}
+}
+
+func TestALockedFirstPutHoldsUpItsTenantThoughAPassWaitsForAnotherLock(t *testing.T) {
+	l := newIndexed(t)
+	var ann []entry.Proposal
+	for i := range byte(3) {
+		rec, terms := l.record, l.record.Challenge.Terms
+		terms.Tenant, terms.Subject, terms.IssuedMs, terms.Random[0] = "south", "ann", l.Applied().TimeMs, i
+		rec.Challenge = challenge.New(terms)
+		ann = append(ann, entry.Proposal{ID: rec.Challenge.ID, Tenant: "south", Subject: "ann", ExpiresMs: terms.IssuedMs + 1, Body: rec.Encode()})
+	}
+	l.commit(saves(l.Applied().TimeMs, ann...))
+	l.fill(0)
+	l.firstPut()
+	purger := l.NewPurger(new(sync.Mutex), in(founding))
+	archiveAll(t, purger)
+	l.fill(1)
+	late := l.firstPut()
+	l.archive.Locked.Store(true)
+	ofSouth := entry.Removal{ID: "south", Tenant: "south", Subject: entry.SubjectHash("south", "ann"), UpTo: 3, AtMs: l.Applied().TimeMs}
+	kv, err := ofSouth.KV()
+	require.NoError(t, errors.Join(err, l.txn(entry.Txn{Put: []entry.KV{kv}})))
+	l.eraseAndTidy("guest 0.")
+	require.ErrorIs(t, purger.Purge(t.Context()), pack.ErrKept)
+	erased := purger.Partly().Rev
+	require.True(t, purger.Partly().Finished("north", erased))
+
+	listed, err := purger.PurgeLatePacks(t.Context(), 0, erased)
+	require.ErrorIs(t, err, pack.ErrKept)
+	require.True(t, listed.Finished("north", erased), "nothing has landed, and the lock is on another tenant's pack")
+
+	l.land(late)
+	archiveAll(t, purger)
+	require.ErrorIs(t, purger.Purge(t.Context()), pack.ErrKept)
+	listed, err = purger.PurgeLatePacks(t.Context(), 0, erased)
+	require.NotEmpty(t, packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("guest 0.")))
+	require.ErrorIs(t, err, pack.ErrKept)
+	require.False(t, listed.Finished("north", erased))
+
+	l.archive.Locked.Store(false)
+	_, err = purger.PurgeLatePacks(t.Context(), 0, erased)
+	require.NoError(t, err)
+	require.Empty(t, packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("guest 0.")))
 }

@@ -48,13 +48,18 @@ func (p *pass) notePartial() {
 			return // A stray pack may be of any tenant.
 		}
 	}
-	partial := entry.PartialPurge{Rev: p.rev}
-	for _, r := range p.removals.Between(0, p.rev) {
+	if p.store.adopted.Load() == p.adopted {
+		p.partial.Store(new(p.partialBeside(left, 0, p.rev)))
+	}
+}
+
+// partialBeside names the tenants whose removals, after one revision and up to another, may have data in the packs that are left.
+func (p *Purger) partialBeside(left []*pack.Info, after, upTo uint64) entry.PartialPurge {
+	partial := entry.PartialPurge{Rev: upTo}
+	for _, r := range p.store.removals.Between(after, upTo) {
 		if !slices.Contains(partial.Except, r.Tenant) && slices.ContainsFunc(left, pack.Purge{Due: []entry.Removal{r}}.Concerns) {
 			partial.Except = append(partial.Except, r.Tenant)
 		}
 	}
-	if p.store.adopted.Load() == p.adopted {
-		p.partial.Store(&partial)
-	}
+	return partial
 }

@@ -24,7 +24,8 @@ func (s *Store) revisionAtRestart(since uint64) (rev uint64, err error) {
 	err = s.eachOfKind(steady.Kind, func(e entry.Entry) error {
 		step, err := steady.Decode(e.Value)
 		last = step.Epoch
-		ranThrough := step.AfterMs > step.BeforeMs // Only a running replica can measure a leap forward.
+		// Only a running replica can measure a leap forward. One far back may be of machines' images, with their memory.
+		ranThrough := step.AfterMs > step.BeforeMs || step.RanThrough && step.BeforeMs-step.AfterMs <= steady.MaxSlip.Milliseconds()
 		if step.Epoch == since {
 			rev = 0
 		} else if rev == 0 && !ranThrough {

@@ -20,10 +20,11 @@ import (
 type purgedTo struct {
 	Ledger
 	rev, unlistedFrom atomic.Uint64
+	partlyListed      entry.PartialPurge
 }
 
 func (p *purgedTo) Status(context.Context) (ledger.Status, error) {
-	return ledger.Status{Members: []ledger.Member{{Leads: true, Purged: p.rev.Load(), UnlistedFrom: p.unlistedFrom.Load()}}}, nil
+	return ledger.Status{Members: []ledger.Member{{Leads: true, Purged: p.rev.Load(), UnlistedFrom: p.unlistedFrom.Load(), PartlyListed: p.partlyListed}}}, nil
 }
 
 // recoveredRig has erased the watched server alice, whose enrolments a recovery has then brought back.
@@ -154,5 +155,12 @@ func TestAnErasureIsNotPurgedBeforeItsLastListing(t *testing.T) {
 		state, err := r.eraser.Erasure(t.Context(), erasure.ID)
 		require.NoError(t, err)
 		require.Equal(t, want, state.Purged, unlistedFrom)
+	}
+	replica.unlistedFrom.Store(1)
+	for locked, want := range map[string]bool{"north": false, "south": true} {
+		replica.partlyListed = entry.PartialPurge{Rev: rev, Except: []string{locked}}
+		state, err := r.eraser.Erasure(t.Context(), erasure.ID)
+		require.NoError(t, err)
+		require.Equal(t, want, state.Purged, locked)
 	}
 }
