@@ -58,7 +58,7 @@ EPYC, shared). That is about 0.002 of a core, where their beats already take 0.5
   slow majority [stops the coordinator](#a-slow-majority).
 - Reports are discarded as `clock_jumped`, which every stored record and client already knows.
 
-A queue on one path that grows steadily for four windows is taken for a slow clock, until three windows after it stops.
+A queue on one path that grew steadily for four windows was taken for a slow clock, [until 0.8.0](false-alarms.md#a-growing-queue).
 
 ## The windows
 

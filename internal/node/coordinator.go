@@ -292,6 +292,7 @@ func (p *parts) apply(snapshot *catalog.Snapshot) error {
 		}
 	}
 	p.roster.Expect(verifiers)
+	p.roster.Plan(enrol.NeverStarted(snapshot, verifiers))
 	p.roster.SetCoordinators(heartbeats)
 	return nil
 }

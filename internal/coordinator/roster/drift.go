@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,8 +10,9 @@ import (
 // A verifier whose clock runs slow shortens every round trip by the same share. Its beats show it:
 // their lag, the coordinator's clock on hearing one less the clock in it, grows without end.
 //
-// Delay adds to the lag too. But queues leave the least lag of a window alone, and a new route or a
-// pause raises it only once. So a clock is slow if its least lag rises window after window. The rise
+// Delay adds to the lag too. But most queues leave the least lag of a window alone, and a new route or a
+// pause raises it only once. A queue that keeps growing also lengthens the answers to calls, which no clock does. So a clock
+// is slow if its least lag rises window after window, and its answers do not follow. The rise
 // is taken against the median of the sentinels' clocks, since it may be the coordinator's that is wrong. A fleetClock follows that median.
 
 // A scale is a length of window, and the rise in one that counts.
@@ -42,9 +44,13 @@ type gauge struct {
 	least, previous sample // of this window, and of the last that had a beat
 	// trip and previousTrip are the least times that the verifier took to answer a call in those windows, or 0.
 	trip, previousTrip time.Duration
-	rate               float64 // of its last step
-	rises, steadies    int     // in a row
-	slow               bool
+	// lastTrip is that of the last window that had one.
+	lastTrip time.Duration
+	// followed has, for the latest windows, whether answers grew longer by over half of the rise.
+	followed        [risesToBlame]bool
+	rate            float64 // of its last step
+	rises, steadies int     // in a row
+	slow            bool
 	// While it is slow, credit is how far the lag has lately stayed under the limit, and doubt is how much of that noise could explain.
 	credit, doubt float64
 }
@@ -99,10 +105,29 @@ func (g *gauge) endWindow(m *Member) (step, bool) {
 		member: m, took: float64(least.at - previous.at), rise: float64(least.lag - previous.lag),
 		called: g.trip != 0 && g.previousTrip != 0, tripRise: float64(g.trip - g.previousTrip), lastRate: g.rate,
 	}
+	g.noteFollowing(s.rise)
 	g.least, g.previous = sample{}, least
 	g.trip, g.previousTrip = 0, g.trip
 	g.rate = s.rise / max(s.took, 1)
 	return s, previous.at != 0 && least.at > previous.at
+}
+
+// noteFollowing compares a window's rise with its answers.
+func (g *gauge) noteFollowing(rise float64) {
+	copy(g.followed[1:], g.followed[:])
+	g.followed[0] = g.trip != 0 && g.lastTrip != 0 && rise > 0 && float64(g.trip-g.lastTrip) > rise/2
+	g.lastTrip = cmp.Or(g.trip, g.lastTrip)
+}
+
+// queued reports whether answers have followed most of the latest rises. One change of route, however large, explains only one.
+func (g *gauge) queued() bool {
+	var count int
+	for _, followed := range g.followed {
+		if followed {
+			count++
+		}
+	}
+	return count > risesToBlame/2
 }
 
 // count takes in one window. A rise that is over the limit but within the noise is evidence of nothing.
@@ -120,7 +145,7 @@ func (g *gauge) count(rise, limit, noise float64) {
 	} else {
 		g.credit, g.doubt = 0, 0
 	}
-	g.slow = g.rises >= risesToBlame || g.slow && (g.steadies < steadiesToClear || g.credit < g.doubt)
+	g.slow = g.rises >= risesToBlame && !g.queued() || g.slow && (g.steadies < steadiesToClear || g.credit < g.doubt)
 }
 
 // compareClocks ends the windows that are due. The caller holds r.mu.
@@ -153,6 +178,9 @@ func (r *Roster) endWindows(i int) {
 			reference = 0
 		}
 		gauge.count(s.rise-reference*s.took, limit*max(1, s.took/window), noise)
+		if i > 0 && gauge.rises > 0 && !gauge.slow { // Its calls may be too few to show a queue in the next window.
+			s.member.call(r.now())
+		}
 		r.noteClock(s.member, "loses_percent", 100*(s.rise/s.took-drift))
 	}
 	r.compareFleet(i, sample)

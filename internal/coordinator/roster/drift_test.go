@@ -25,6 +25,8 @@ type world struct {
 	// slew and fast are the shares by which the coordinator's monotonic clock, and both its clocks, gain.
 	slew, fast float64
 	stalled    bool
+	// exact times the answers to the roster's own calls by their arrival, and not by the next tick.
+	exact bool
 	// queue delays every beat. With calling, each beat also answers a call, as under load. Without, only the roster's own calls are answered.
 	queue    time.Duration
 	calling  bool
@@ -36,6 +38,7 @@ type machine struct {
 	*fake
 	slow     float64 // the share of the time that its clock loses
 	path     time.Duration
+	queue    time.Duration // on the way to the coordinator
 	paused   bool
 	own, due time.Duration // on its clock
 	sent     []sentBeat
@@ -87,7 +90,7 @@ func (w *world) step() {
 }
 
 func (w *world) send(m *machine) {
-	delay := m.path + w.queue + w.upTo(w.jitter)
+	delay := m.path + m.queue + w.queue + w.upTo(w.jitter)
 	sent := sentBeat{clock: m.own, arrives: w.time + delay, trip: m.path + delay, round: m.round}
 	if w.calling {
 		sent.trip += w.upTo(w.jitter)
@@ -103,6 +106,10 @@ func (w *world) deliver(m *machine, sent sentBeat) {
 		m.stream.round, m.round = w.clock-sent.trip, uint64(w.clock-sent.trip)
 		w.beat(m.fake)
 		return
+	}
+	if w.exact {
+		defer func(clock time.Duration) { w.clock = clock }(w.clock)
+		w.clock -= w.time - sent.arrives
 	}
 	m.status.Clock = sent.clock
 	require.NoError(w.t, w.hear(m.Member, m.stream, beat.Beat{Status: m.status, Wall: today + w.clock, Round: sent.round}))
@@ -331,4 +338,37 @@ func TestARestartDoesNotEndACoordinatorsOwnDoubt(t *testing.T) {
 	require.ErrorIs(t, r.ClockDoubt(0), ErrClocks)
 	r.run(20 * time.Second)
 	require.NoError(t, r.ClockDoubt(0), "it has seen the clocks agree")
+}
+
+func TestAQueueThatGrowsOnSomeRoutesBlamesNoClock(t *testing.T) {
+	for name, msPerSecond := range map[string][]time.Duration{
+		"two routes":   {2, 2},
+		"a quick rise": {20},
+		"all routes":   {2, 4, 6, 8, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, calling := range []bool{false, true} {
+				w := newWorld(t, 5, 2*ms)
+				w.calling, w.exact = calling, true
+				w.blameNobody(time.Minute)
+				for i := range 600 {
+					for n, rise := range msPerSecond {
+						w.machines[n].queue += when(i < 300, rise*ms/10)
+					}
+					w.blameNobody(100 * ms)
+					require.False(t, w.inDoubt(), "at %v", w.time)
+				}
+			}
+		})
+	}
+}
+
+func TestASlowClockIsFoundAsSoonThoughItsRouteChanges(t *testing.T) {
+	w := newWorld(t, 7, 2*ms)
+	w.blameNobody(time.Minute)
+	m := w.machines[0]
+	m.slow = 0.003
+	w.blameNobody(12 * time.Second)
+	m.path += 200 * ms
+	require.Less(t, w.until(18*time.Second, m.setAside), 18*time.Second)
 }

@@ -17,10 +17,14 @@ func (f fleet) Census() (census witness.Census) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, m := range f.members {
+		heard := m.view.Load().issuer != nil
+		if m.planned && !heard {
+			continue
+		}
 		if m.expected {
 			census.Expected = append(census.Expected, m.name)
 		}
-		if m.view.Load().issuer != nil {
+		if heard {
 			census.Heard++
 		} else if m.expected {
 			census.Missing++

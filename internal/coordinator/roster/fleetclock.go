@@ -52,8 +52,14 @@ func (r *Roster) compareFleet(i int, steps []step) {
 	noise := aboveNoise * mostReach(steps, unsteadiness(i, drift))
 	called := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return !s.called })
 	queued := max(0, median(called, func(s step) float64 { return s.tripRise / s.took }))
+	unexplained := mostReach(steps, func(s step) float64 {
+		if s.member.gauges[i].queued() && !f.losing[i].slow { // Each route can also have a queue of its own.
+			return 0
+		}
+		return s.rise / s.took
+	})
 	// A slow clock never makes up what it has lost, so a fall in the lag is no sign that its steadiness is only noise.
-	f.losing[i].count(max(0, drift-queued)*window, limit, noise/math.Sqrt(float64(len(steps))))
+	f.losing[i].count(max(0, min(drift-queued, unexplained))*window, limit, noise/math.Sqrt(float64(len(steps))))
 	r.noteFleetClock("verifiers_lose_percent", 100*drift)
 
 	now := r.now()

@@ -168,6 +168,19 @@ func (r *Roster) Expect(names []string) {
 	}
 }
 
+// Plan names those of the expected verifiers that have never run. They hold no marks, so no witness is missing while they are.
+func (r *Roster) Plan(names []string) {
+	planned := make(map[*Member]bool, len(names))
+	for _, name := range names {
+		planned[r.Member(name)] = true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.members {
+		m.planned = planned[m]
+	}
+}
+
 // SetCoordinators sets the heartbeat addresses that verifiers are told to use.
 func (r *Roster) SetCoordinators(addrs []string) {
 	r.mu.Lock()

@@ -1,0 +1,27 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"regioncheck/internal/base/simtest"
+)
+
+func TestVerifiersThatHaveNeverRunAreNoMissingWitnesses(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 1, 5)
+		c.confirm()
+		for i := range 6 {
+			name := fmt.Sprint("planned-", i)
+			token := c.must("verifiers", "add", name, "--address", c.host()+":17402", "--metro", name, "--position", fmt.Sprint(20+i, ",10"), "--error-km", "10")
+			c.must("join", c.Credentials(name), "--token-file", c.file(token))
+		}
+		time.Sleep(2 * time.Second)
+		c.stop("c1")
+		c.stop("l1")
+		c.run("l1")
+		c.run("c1")
+		c.confirm()
+	})
+}
