@@ -341,10 +341,10 @@ func TestARestartDoesNotEndACoordinatorsOwnDoubt(t *testing.T) {
 }
 
 func TestAQueueThatGrowsOnSomeRoutesBlamesNoClock(t *testing.T) {
-	for name, msPerSecond := range map[string][]time.Duration{
-		"two routes":   {2, 2},
-		"a quick rise": {20},
-		"all routes":   {2, 4, 6, 8, 10},
+	for name, perSecond := range map[string][]time.Duration{
+		"two routes":   {2 * ms, 2 * ms},
+		"a quick rise": {20 * ms},
+		"all routes":   {2 * ms, 4 * ms, 6 * ms, 8 * ms, 10 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, calling := range []bool{false, true} {
@@ -352,8 +352,8 @@ func TestAQueueThatGrowsOnSomeRoutesBlamesNoClock(t *testing.T) {
 				w.calling, w.exact = calling, true
 				w.blameNobody(time.Minute)
 				for i := range 600 {
-					for n, rise := range msPerSecond {
-						w.machines[n].queue += when(i < 300, rise*ms/10)
+					for n, rise := range perSecond {
+						w.machines[n].queue += when(i < 300, rise/10)
 					}
 					w.blameNobody(100 * ms)
 					require.False(t, w.inDoubt(), "at %v", w.time)
