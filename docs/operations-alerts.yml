@@ -56,6 +56,24 @@ groups:
         annotations:
           runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#checks-are-missed
           summary: "Checks are being missed, and the last day has spent over 10% of a month's error budget."
+      # Probers see what coordinators cannot count: a dead balancer, blocked provers, or no coordinator at all.
+      - record: regioncheck:probes_missed:ratio1h
+        expr: sum(increase(regioncheck_probe_checks_total{result!="ok"}[1h])) / sum(increase(regioncheck_probe_checks_total[1h]))
+      - record: regioncheck:probes_missed:ratio1d
+        expr: sum(increase(regioncheck_probe_checks_total{result!="ok"}[1d])) / sum(increase(regioncheck_probe_checks_total[1d]))
+      # A prober makes few checks, so each alert also needs more misses than one hiccup gives.
+      - alert: RegioncheckProbesMissedFast
+        expr: regioncheck:probes_missed:ratio1h > 14.4e-4 and sum(increase(regioncheck_probe_checks_total{result!="ok"}[2m])) > 5
+        labels: {severity: page}
+        annotations:
+          runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#checks-are-missed
+          summary: "Whole checks are being missed, and the last hour has spent over 2% of a month's error budget."
+      - alert: RegioncheckProbesMissed
+        expr: regioncheck:probes_missed:ratio1d > 3e-4 and sum(increase(regioncheck_probe_checks_total{result!="ok"}[2h])) > 5
+        labels: {severity: ticket}
+        annotations:
+          runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#checks-are-missed
+          summary: "Whole checks are being missed, and the last day has spent over 10% of a month's error budget."
       - record: regioncheck:replica_failure_tolerance
         expr: sum(regioncheck_ledger_ready and regioncheck_ledger_quorum > 0) - max(regioncheck_ledger_quorum)
       - record: regioncheck:coordinator_failure_tolerance
@@ -121,7 +139,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#checks-are-missed
-          summary: "The p99 of submissions is over 100 ms. Look at regioncheck_ledger_sync_seconds."
+          summary: "The p99 of submissions is over 100 ms. Look at the stages of a check."
       - alert: RegioncheckDiskFailing
         expr: increase(regioncheck_ledger_disk_failures_total[10m]) > 0 or increase(regioncheck_ledger_damaged_entries_total[10m]) > 0
         labels: {severity: ticket}
@@ -212,8 +230,9 @@ groups:
         annotations:
           runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#a-region-confirms-fewer
           summary: "{{ $labels.region }} has lost its last verifier inside, so nobody can be confirmed there."
+      # A prober need not be inside the regions that it checks.
       - record: regioncheck:verdicts:rate5m
-        expr: sum by (tenant, region) (rate(regioncheck_verdicts_total[5m]))
+        expr: sum by (tenant, region) (rate(regioncheck_verdicts_total{tenant!="regioncheck-probe"}[5m]))
       - record: regioncheck:confirmed_share:5m
         expr: |
           (sum by (tenant, region) (rate(regioncheck_verdicts_total{outcome="CONFIRMED"}[5m])) or 0 * regioncheck:verdicts:rate5m)

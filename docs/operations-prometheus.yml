@@ -3,7 +3,7 @@
 #
 #   - targets: [10.0.1.5:9401, 10.0.2.5:9401, 10.0.3.5:9401]
 #
-# Replicas and coordinators are scraped every 5 s, so that an outage pages within 30 s.
+# prober.yml lists the probers in the same way. Replicas and coordinators are scraped every 5 s, so that an outage pages within 30 s.
 global: {scrape_interval: 15s, evaluation_interval: 15s}
 rule_files: [operations-alerts.yml]
 scrape_configs:
@@ -23,4 +23,8 @@ scrape_configs:
     scheme: https
     tls_config: {ca_file: ca.pem, server_name: verifier.regioncheck.invalid}
     file_sd_configs: [{files: [verifier.yml]}]
+    relabel_configs: *one_job
+  - job_name: regioncheck-prober
+    scrape_interval: 5s
+    file_sd_configs: [{files: [prober.yml]}]
     relabel_configs: *one_job

@@ -20,25 +20,33 @@ func (a *app) client(cmd *cobra.Command) (*client.Client, error) {
 }
 
 func (a *app) clientWith(cmd *cobra.Command, apiKey string) (*client.Client, error) {
+	config, err := a.clientConfig(cmd, apiKey)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+func (a *app) clientConfig(cmd *cobra.Command, apiKey string) (client.Config, error) {
 	config := client.Config{URLs: a.urls(), APIKey: apiKey, Tenant: a.tenantName(), Sticky: true}
 	if a.cellsPath() != "" && (a.cells != "" || len(config.URLs) == 0) {
-		return nil, usageErrorf("this command acts on one cell: name it with --cell")
+		return config, usageErrorf("this command acts on one cell: name it with --cell")
 	}
 	if len(config.URLs) == 0 {
-		return nil, usageErrorf("name a coordinator with --url or $REGIONCHECK_URL")
+		return config, usageErrorf("name a coordinator with --url or $REGIONCHECK_URL")
 	}
 	if file, lasting := a.caFile(); lasting {
 		config.CAFile = file
 	} else if file != "" {
 		pem, err := readText(cmd, file)
 		if err != nil {
-			return nil, fmt.Errorf("read the authority: %w", err)
+			return config, fmt.Errorf("read the authority: %w", err)
 		}
 		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", file)
+			return config, fmt.Errorf("%s holds no PEM certificate", file)
 		}
 	}
-	return client.New(config)
+	return config, nil
 }
 
 // connected returns a command's RunE that has a client for as long as it runs.

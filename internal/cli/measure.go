@@ -23,16 +23,24 @@ func (a *app) caFile() (file string, lasting bool) {
 	return file, err == nil && info.Mode().IsRegular() && file != "-"
 }
 
-// measure is prover.Measure. Trouble with the data is only a warning, so that a verdict tells the tenant of it. A
-// verifier's WebSocket may show a public certificate or one of the cluster's.
-func (a *app) measure(ctx context.Context, cmd *cobra.Command, p prover.Prover, challenge *api.Challenge, key ed25519.PrivateKey, warn func(error)) ([][]byte, error) {
-	if file, lasting := a.caFile(); lasting {
-		if p.RootCAs, _ = x509.SystemCertPool(); p.RootCAs == nil {
-			p.RootCAs = x509.NewCertPool()
-		}
-		pem, _ := readText(cmd, file) // The client has read it, and UDP needs none.
-		p.RootCAs.AppendCertsFromPEM(pem)
+// verifiersRoots vouch for a verifier's WebSocket, which may show a public certificate or one of the cluster's. Nil means the system's.
+func (a *app) verifiersRoots(cmd *cobra.Command) *x509.CertPool {
+	file, lasting := a.caFile()
+	if !lasting {
+		return nil
 	}
+	roots, _ := x509.SystemCertPool()
+	if roots == nil {
+		roots = x509.NewCertPool()
+	}
+	pem, _ := readText(cmd, file) // The client has read it, and UDP needs none.
+	roots.AppendCertsFromPEM(pem)
+	return roots
+}
+
+// measure is prover.Measure. Trouble with the data is only a warning, so that a verdict tells the tenant of it.
+func (a *app) measure(ctx context.Context, cmd *cobra.Command, p prover.Prover, challenge *api.Challenge, key ed25519.PrivateKey, warn func(error)) ([][]byte, error) {
+	p.RootCAs = a.verifiersRoots(cmd)
 	if challenge.Data == "" {
 		return p.Measure(ctx, challenge, key)
 	}

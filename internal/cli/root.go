@@ -69,6 +69,7 @@ Exit codes:
 		a.applyCommand(),
 		a.joinCommand(),
 		a.statusCommand(),
+		a.probeCommand(),
 		a.tenantsCommand(),
 		a.apiKeysCommand(),
 		a.verifiersCommand(),

@@ -28,7 +28,12 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 	}
 	c.awaitHealth()
 	c.confirm()
-	scraped := alerttest.Scrape{}
+	scraped, prober := alerttest.Scrape{}, c.startProber()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		text := scrapeProber(t, prober)
+		require.Contains(t, text, "regioncheck_probe_verdicts_total")
+		scraped.Add("regioncheck", "prober", text)
+	}, patience, tick)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		for name, address := range ops {
 			response, err := http.Get("http://" + address + "/metrics")
@@ -72,6 +77,8 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 		"RegioncheckNoCoordinator":             with(`regioncheck_node_ready{.*"c1"`, "0x10", 1),
 		"RegioncheckBudgetBurningFast":         with("regioncheck_(missed|asks)_total", rising, 3),
 		"RegioncheckBudgetBurning":             {Scrape: healthy.With(t, "regioncheck_(submission_seconds_count|asks_total)", rising), After: 3 * time.Minute},
+		"RegioncheckProbesMissedFast":          with(`regioncheck_probe_checks_total{.*"failed"`, "0+60x10", 3),
+		"RegioncheckProbesMissed":              with(`regioncheck_probe_checks_total{.*"unmeasured"`, "0+1x20", 10),
 		"RegioncheckNoReplicaToSpare":          with("regioncheck_ledger_(ready|quorum)", "2x20", 10),
 		"RegioncheckNodeDown":                  with("regioncheck_node_ready", "0x10", 2),
 		"RegioncheckWorkerFailing":             with("regioncheck_worker_failures_total", rising, 10),

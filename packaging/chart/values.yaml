@@ -24,5 +24,15 @@ coordinator:
   # A Secret of the type kubernetes.io/tls, with the certificate that browsers are shown.
   tlsSecret: ""
 
+# A prober makes whole checks, for the error budget. It runs if it is given regions, such as [US-CO, US-NJ].
+prober:
+  regions: []
+  # The coordinators' URLs as tenants use them, so that it meets their balancer too. Empty means the plan's addresses.
+  urls: []
+  # A Secret with the files api-key, from `regioncheck probe setup`, and ca.pem. Empty means RELEASE-prober.
+  secret: ""
+  resources: {requests: {cpu: 50m, memory: 64Mi}}
+  options: []
+
 # Every verdict waits for these disks. Empty means the default class.
 storageClass: ""

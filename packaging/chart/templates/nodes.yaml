@@ -129,3 +129,6 @@ spec:
         {{- end }}
 {{- end }}
 {{- end }}
+{{- if .Values.prober.regions }}
+{{- include "regioncheck.prober" (dict "Release" .Release "image" $image "nodes" $nodes "prober" .Values.prober) }}
+{{- end }}

@@ -1,0 +1,90 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+)
+
+// warmUpChecks open the connections, and are not counted.
+const warmUpChecks = 10
+
+// A Plan is a load test: steps of equal length, each at a higher rate.
+type Plan struct {
+	// Rate is the first step's, in checks a second. Each later one is Growth times the last, up to MaxRate.
+	Rate, Growth, MaxRate float64
+	Step                  time.Duration
+	// StartAt, if set, is when the first step begins. Each then begins a fixed time after the last, so that machines keep in step.
+	StartAt time.Time
+	// A step holds if its p99 is within P99, and at most MissedPerMillion of its checks are missed.
+	P99              time.Duration
+	MissedPerMillion float64
+}
+
+// A Report is the result of a load test.
+type Report struct {
+	// Held is the highest rate that held, or 0.
+	Held float64 `json:"held"`
+	// Full says what kept the next rate from holding. It is empty if every step held.
+	Full  string `json:"full,omitzero"`
+	Steps []Step `json:"steps"`
+}
+
+// Ramp raises the rate until a step does not hold, and gives each step to progress. If ctx ends, it reports the steps that were finished.
+func (c *Checker) Ramp(ctx context.Context, plan Plan, progress func(Step)) (report Report, _ error) {
+	if err := c.warmUp(ctx); err != nil {
+		return report, err
+	}
+	if !plan.StartAt.IsZero() && time.Now().After(plan.StartAt) {
+		return report, errors.New("the time to start has passed")
+	}
+	for n, rate := 0, plan.Rate; ; n, rate = n+1, min(math.Ceil(rate*plan.Growth), plan.MaxRate) {
+		from := time.Now()
+		if !plan.StartAt.IsZero() { // A step that holds has no check open for longer than this.
+			from = plan.StartAt.Add(time.Duration(n) * (plan.Step + giveUpAfter))
+		}
+		step := c.runStep(ctx, plan, from, rate)
+		if ctx.Err() != nil {
+			return report, ctx.Err()
+		}
+		report.Steps = append(report.Steps, step)
+		progress(step)
+		if !step.Held {
+			report.Full = step.full(report.Steps[0])
+			return report, nil
+		}
+		if report.Held = rate; rate >= plan.MaxRate {
+			return report, nil
+		}
+	}
+}
+
+// warmUp fails if no check can be made at all, as with a wrong key or region.
+func (c *Checker) warmUp(ctx context.Context) error {
+	for n := range max(warmUpChecks, len(c.Regions)) {
+		if r := c.check(ctx, n, time.Now()); r.err != nil {
+			return fmt.Errorf("a check of %s, before any load: %w", r.region, r.err)
+		}
+	}
+	return nil
+}
+
+// runStep stops offering checks as soon as the step cannot hold, or the service is overloaded. That is how it gives way to other tenants.
+func (c *Checker) runStep(ctx context.Context, plan Plan, from time.Time, rate float64) Step {
+	stop, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	count := int(math.Ceil(rate * plan.Step.Seconds()))
+	t := tally{plan: plan, planned: count}
+	var mu sync.Mutex
+	c.offer(ctx, stop, from, rate, count, func(r result) {
+		mu.Lock()
+		defer mu.Unlock()
+		if t.add(r); t.failed() {
+			giveWay()
+		}
+	})
+	return t.step(rate)
+}
