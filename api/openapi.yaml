@@ -196,7 +196,23 @@ paths:
           description: OK
           content:
             application/json:
-              schema: {$ref: '#/components/schemas/Done'}
+              schema: {$ref: '#/components/schemas/Readiness'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/coordinators:
+    get:
+      operationId: listCoordinators
+      tags: [checks]
+      summary: The URLs of the cluster's coordinators
+      description: Clients read it every few seconds, to use a coordinator that has been added.
+      security: [{apiKey: [check]}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Coordinators'}
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
@@ -2512,6 +2528,18 @@ components:
       type: string
       enum: [missing, bad_signature, down, restarted, paused, revoked, set_aside, clock_jumped, too_few_answers,
         too_slow, no_data, not_called, late, bad_answers]
+    Readiness:
+      type: object
+      additionalProperties: false
+      required: [load]
+      properties:
+        load: {type: number, minimum: 0, maximum: 1, description: The share of its cores that the coordinator has lately used.}
+    Coordinators:
+      type: object
+      additionalProperties: false
+      required: [urls]
+      properties:
+        urls: {type: array, items: {type: string}, description: 'One for each coordinator, running or not.'}
     Done:
       description: An empty object.
       type: object

@@ -192,6 +192,7 @@ func (s *server) nodes(t *testing.T) {
 	ok[none](t, s, key, "GET /v1/join-tokens", nil)
 	ok[none](t, s, key, "DELETE /v1/join-tokens/cos-1", nil)
 	ok[none](t, s, "", "GET /v1/ready", nil)
+	assert.Equal(t, s.URLs, ok[api.Coordinators](t, s, s.tenantKey, "GET /v1/coordinators", nil).URLs)
 	spec := ok[[]api.Node](t, s, key, "GET /v1/nodes", nil)[0].NodeSpec
 	ok[none](t, s, key, "PUT /v1/nodes/"+spec.Name, spec)
 	ok[none](t, s, key, "POST /v1/impact", api.Proposal{Stop: []string{"den-1"}, Run: []api.NodeSpec{spec}})

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/cpu"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
@@ -56,6 +57,7 @@ type service struct {
 	Config
 	peers     *enrol.Caller
 	weighings weighings
+	cores     cpu.Gauge
 }
 
 // Mount adds the routes that run the cluster.
@@ -70,6 +72,7 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("DELETE /v1/api-keys/{id}", api.ScopeAdmin, web.OnceArchived(s.revokeAPIKey))
 
 	rt.JSON("GET /v1/ready", web.Public, s.ready)
+	rt.JSON("GET /v1/coordinators", api.ScopeCheck, s.coordinators)
 	rt.JSON("GET /v1/status", api.ScopeMonitor, s.status)
 	rt.JSON("GET /v1/impact", api.ScopeMonitor, s.impactOfStopping)
 	rt.JSON("POST /v1/impact", api.ScopeMonitor, s.impactOfProposal)

@@ -60,15 +60,6 @@ func (v *view) failureTolerance() *api.FailureTolerance {
 	return tolerance
 }
 
-// ready answers clients' pings, and so must cost next to nothing.
-func (s *service) ready(r *web.Request) (any, error) {
-	r.Pad()
-	if err := s.Ready(); err != nil {
-		return nil, web.Unavailable(err.Error())
-	}
-	return done{}, nil
-}
-
 func (s *service) editNode(r *web.Request) (any, error) {
 	var spec api.NodeSpec
 	if err := r.Decode(&spec, maxBodyBytes); err != nil {
