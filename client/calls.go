@@ -24,31 +24,41 @@ type service[T any] struct {
 	hedger     *hedger    // nil if its calls are not hedged
 }
 
-func (s *service[T]) call(ctx context.Context, in any) (*T, error) {
+// A reply is an answer, with the URL that it came from.
+type reply[T any] struct {
+	answer T
+	from   string
+}
+
+func (s *service[T]) call(ctx context.Context, w wish, in any) (_ *T, from string, _ error) {
 	body, err := encode(in)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return nil, err
+		return nil, "", err
 	}
+	s.client.learner.remind()
+	once := func(ctx context.Context, base string, connected func()) (*reply[T], error) {
+		r := &reply[T]{from: base}
+		return r, s.attempt(ctx, base, connected, body, &r.answer)
+	}
+	var got *reply[T]
 	if s.hedger != nil {
-		return hedged(ctx, s.client.coordinators, s.hedger, func(ctx context.Context, base string, connected func()) (*T, error) {
-			answer := new(T)
-			return answer, s.attempt(ctx, base, connected, body, answer)
-		})
+		got, err = hedged(ctx, s.client.coordinators, s.hedger, w, once)
+	} else {
+		err = s.client.coordinators.run(ctx, &tries{repeatable: true, wish: w, attempt: func(ctx context.Context, base string, connected func()) (err error) {
+			got, err = once(ctx, base, connected)
+			return err
+		}})
 	}
-	answer := new(T)
-	err = s.client.coordinators.try(ctx, true, func(ctx context.Context, base string, connected func()) error {
-		return s.attempt(ctx, base, connected, body, answer)
-	})
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return answer, nil
+	return &got.answer, got.from, nil
 }
 
 func (s *service[T]) attempt(ctx context.Context, base string, connected func(), body []byte, answer *T) error {
 	if streams := s.client.streams; streams != nil && len(body) <= api.MaxCheckBytes { // A longer one could end the stream.
-		if reply, err := streams.call(ctx, base, s.word, body); err == nil {
-			return json.Unmarshal(reply, answer)
+		if said, err := streams.call(ctx, base, s.word, body); err == nil {
+			return json.Unmarshal(said, answer)
 		} else if !errors.Is(err, errNoStream) {
 			return err
 		}

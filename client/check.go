@@ -9,7 +9,12 @@ import (
 
 // Challenge asks for a challenge. It does not wait out a retry-later: whether to is the caller's choice.
 func (c *Client) Challenge(ctx context.Context, ask api.Ask) (*api.Challenge, error) {
-	return c.asks.call(ctx, &ask)
+	a := areaOf(&ask)
+	challenge, from, err := c.asks.call(ctx, wish{area: a}, &ask)
+	if err == nil && c.asks.hedger != nil { // Otherwise there is no choice to make.
+		c.issued.put(challenge.Token, wish{a, from})
+	}
+	return challenge, err
 }
 
 // Submit hands in reports and returns the challenge's one verdict. It repeats the submission
@@ -20,12 +25,14 @@ func (c *Client) Submit(ctx context.Context, submission api.Submission) (*api.Ve
 
 // SubmitOnce is one round of Submit: it tries each coordinator at most once.
 func (c *Client) SubmitOnce(ctx context.Context, submission api.Submission) (*api.Verdict, error) {
-	return c.submissions.call(ctx, &submission)
+	verdict, _, err := c.submissions.call(ctx, c.issued.take(submission.Token), &submission)
+	return verdict, err
 }
 
 // Prepare names the verifiers that a check would likely use, so that a browser can connect to them ahead.
 func (c *Client) Prepare(ctx context.Context, request api.PreparationRequest) (*api.Preparation, error) {
-	return c.preparations.call(ctx, &request)
+	preparation, _, err := c.preparations.call(ctx, wish{area: area(hashOf(request.Region))}, &request)
+	return preparation, err
 }
 
 // Check makes a whole check. It gives each challenge to measure, and submits what that returns, which needs no Token.

@@ -31,7 +31,8 @@ const slowestByte = 125 * time.Microsecond
 
 // Config says how to reach a cluster.
 type Config struct {
-	// URLs are the coordinators', such as https://c1.example.com:8443.
+	// URLs are the coordinators', such as https://c1.example.com:8443. A client that has two or more, and an API key,
+	// learns the rest from the cluster. With one it uses no other.
 	URLs []string
 	// APIKey may be empty for a prover, which only submits.
 	APIKey string
@@ -60,6 +61,8 @@ type Client struct {
 	header       http.Header
 	coordinators *failover
 	streams      *streams // nil if every call is a request
+	learner      *learner // nil if the client learns nothing
+	issued       issued
 	asks         service[api.Challenge]
 	preparations service[api.Preparation]
 	submissions  service[api.Verdict]
@@ -72,7 +75,7 @@ func New(config Config) (*Client, error) {
 	}
 	var urls []string
 	for _, raw := range config.URLs {
-		if parsed, err := url.Parse(raw); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
+		if !isHTTPS(raw) {
 			return nil, fmt.Errorf("the coordinator URL %q is not of the form https://HOST:PORT", raw)
 		}
 		urls = append(urls, strings.TrimSuffix(raw, "/"))
@@ -104,13 +107,22 @@ func New(config Config) (*Client, error) {
 		c.coordinators.asks, c.coordinators.submissions = c.asks.hedger, c.submissions.hedger
 	}
 	if !config.Unbatched && !config.Sticky {
-		c.streams = &streams{transport: usual, header: header, oneURL: len(c.coordinators.pool.members) == 1, current: map[string]*stream{}, plainUntil: map[string]time.Time{}}
+		c.streams = &streams{transport: usual, header: header, oneURL: len(c.coordinators.pool.members) == 1, byURL: map[string]*lanes{}}
+	}
+	if config.APIKey != "" && !config.Sticky && (len(urls) > 1 || c.streams != nil) {
+		c.learner = &learner{header: header, from: c.coordinators, streams: c.streams}
 	}
 	return c, nil
 }
 
+func isHTTPS(raw string) bool {
+	parsed, err := url.Parse(raw)
+	return err == nil && parsed.Scheme == "https" && parsed.Host != ""
+}
+
 // Close releases the client's connections. A later call makes new ones.
 func (c *Client) Close() {
+	c.learner.close()
 	c.coordinators.close()
 	c.transport.closeIdle()
 	c.submissions.transport.closeIdle()

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"regioncheck/api"
 	"regioncheck/internal/protocol/calls"
 )
@@ -36,6 +38,7 @@ type attempt func(ctx context.Context, base string, connected func()) error
 type tries struct {
 	attempt    attempt
 	repeatable bool
+	wish       wish
 	// tried have failed the call, and shed says that one was too full for it.
 	tried []*coordinator
 	shed  bool
@@ -56,7 +59,10 @@ func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) er
 func (f *failover) run(ctx context.Context, t *tries) error {
 	var broken []*coordinator
 	var best error
-	for range 2 * len(f.pool.members) {
+	f.mu.Lock()
+	most := 2 * len(f.pool.members)
+	f.mu.Unlock()
+	for range most {
 		next, silent, err := f.once(ctx, t)
 		problem, answered := errors.AsType[*api.Problem](err)
 		switch {
@@ -94,7 +100,7 @@ func (f *failover) once(caller context.Context, t *tries) (c *coordinator, silen
 	defer end(nil)
 	f.mu.Lock()
 	now := time.Now()
-	if c = f.pool.take(t.tried, t.shed, t.avoid, now); c == nil {
+	if c = f.pool.take(t.wish, t.tried, t.shed, t.avoid, now); c == nil {
 		f.mu.Unlock()
 		return nil, false, errSilent
 	}
@@ -123,6 +129,8 @@ func (f *failover) once(caller context.Context, t *tries) (c *coordinator, silen
 		t.hedger.ended(sent, err == nil, now)
 		if t.hedger == f.asks && err == nil {
 			c.backlog.note(now.Sub(sent.sentAt)-c.rtt(), now)
+		} else if err == nil {
+			f.pool.noteSubmission(t.wish.area, now.Sub(sent.sentAt)-c.rtt())
 		}
 	}
 	c.open--
@@ -191,17 +199,21 @@ func (f *failover) close() {
 
 func (f *failover) pingOne(ctx context.Context, c *coordinator) {
 	var sent time.Time
+	var body []byte
 	limited, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	err := f.ping.do(limited, request{
 		method: http.MethodGet, url: c.url + "/v1/ready", header: http.Header{calls.PaddingHeader: {calls.Padding}},
-		timeout: pingTimeout, connected: func() { sent = time.Now() },
+		out: &body, timeout: pingTimeout, connected: func() { sent = time.Now() },
 	})
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c.pinging = false
 	if problem, answered := errors.AsType[*api.Problem](err); err == nil || answered {
-		c.noteTrip(time.Since(sent))
+		var said api.Readiness
+		_ = json.Unmarshal(body, &said) // One that says nothing is judged by its backlog alone.
+		c.load = min(said.Load, 1)
+		c.noteTrip(time.Since(sent), time.Now())
 		c.hear(!answered || !problem.Temporary(), time.Now())
 	} else if ctx.Err() == nil {
 		c.fail(time.Now())

@@ -14,11 +14,11 @@ var errOvertaken = errors.New("another coordinator answered first")
 
 // hedged is failover.try for an ask or a submission. If the call is slow, a second coordinator gets it too, and the
 // first answer is returned. A failure of the second does not end the call.
-func hedged[T any](ctx context.Context, f *failover, h *hedger, call func(context.Context, string, func()) (*T, error)) (*T, error) {
+func hedged[T any](ctx context.Context, f *failover, h *hedger, w wish, call func(context.Context, string, func()) (*T, error)) (*T, error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(errOvertaken)
 	var first atomic.Pointer[T]
-	t := &tries{repeatable: true, hedger: h}
+	t := &tries{repeatable: true, hedger: h, wish: w}
 	t.avoid = h.avoids
 	t.attempt = func(ctx context.Context, base string, connected func()) error {
 		answer, err := call(ctx, base, connected)

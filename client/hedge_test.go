@@ -46,7 +46,7 @@ func (p *pair) load(calls int, gap time.Duration, serve func(ctx context.Context
 	for range calls {
 		all.Go(func() {
 			began := time.Now()
-			_, _ = hedged(context.Background(), p.failover, p.submissions, func(ctx context.Context, base string, _ func()) (*string, error) {
+			_, _ = hedged(context.Background(), p.failover, p.submissions, wish{}, func(ctx context.Context, base string, _ func()) (*string, error) {
 				p.mu.Lock()
 				p.calls[base]++
 				p.mu.Unlock()
@@ -118,7 +118,7 @@ func TestAHedgesRefusalDoesNotEndTheCall(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
 		t.Helper()
 		began := time.Now()
-		answer, err := hedged(t.Context(), p.failover, p.submissions, func(ctx context.Context, _ string, _ func()) (*string, error) {
+		answer, err := hedged(t.Context(), p.failover, p.submissions, wish{}, func(ctx context.Context, _ string, _ func()) (*string, error) {
 			if time.Since(began) > 0 {
 				return new("hedge"), api.Refuse(api.CodeBadToken, "no")
 			}

@@ -2,18 +2,11 @@ package client
 
 import (
 	"context"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	// Coordinators are equally near if their round trips are within nearSlack and a quarter of the shortest. It is small
-	// because a check makes the trip twice, and its save may have to come all the way back. See journal/nearest-zone.md.
-	nearSlack = time.Millisecond
-	// A coordinator with spareCalls more than twice the open calls of another is falling behind.
-	spareCalls = 8
 	// A coordinator that shed a call shares its work with farther ones for fullFor.
 	fullFor = 500 * time.Millisecond
 	// failedFor is the least time that one which failed is tried only after the others.
@@ -21,6 +14,8 @@ const (
 
 	// Each coordinator is pinged every pingEvery while the client is in use, and every hastyPing while it is quiet.
 	pingEvery, hastyPing = time.Second, 40 * time.Millisecond
+	// One that has had busyCalls since its last ping gets the next after busyPing, to follow its load in a rush.
+	busyCalls, busyPing = 100, 100 * time.Millisecond
 	// Until another has answered, each watch also pings so many more as witnesses. To ping all would flood a cluster that is slow.
 	witnesses = 2
 	// firstTrips are timed hastily too, as any one may have met a queue.
@@ -48,11 +43,19 @@ type pool struct {
 	sticky bool
 	home   *coordinator
 	usedAt time.Time
+	dealer
+	left []*coordinator // for take to work in
 }
 
 type coordinator struct {
 	url  string
+	hash uint32 // of url
+	// learned says that it came from the cluster's list, and listed that one which was given has been on that list.
+	learned, listed bool
+
 	open int
+	// dealt counts the recent calls that it was dealt, and load is what it last said of its cores.
+	dealt, load float64
 	// owed has the calls that should be answered promptly, and how to end each. While it has had some, no call has been
 	// answered since waitingSince, and neither a call nor a ping since owedSince.
 	owed                    map[*context.CancelCauseFunc]bool
@@ -64,18 +67,24 @@ type coordinator struct {
 	fullUntil time.Time
 	backlog   backlog
 
-	pinging  bool
-	pingedAt time.Time
-	trips    []time.Duration // of the latest pings
-	shortest time.Duration   // of those
+	pinging   bool
+	pingedAt  time.Time
+	unpinged  int             // calls since then
+	trips     []time.Duration // of the latest pings
+	trippedAt time.Time       // when the last of those was added
+	shortest  time.Duration   // of those
 }
 
 func newPool(urls []string, sticky bool) *pool {
 	p := &pool{sticky: sticky}
 	for _, url := range urls {
-		p.members = append(p.members, &coordinator{url: url, owed: map[*context.CancelCauseFunc]bool{}})
+		p.members = append(p.members, newCoordinator(url))
 	}
 	return p
+}
+
+func newCoordinator(url string) *coordinator {
+	return &coordinator{url: url, hash: hashOf(url), owed: map[*context.CancelCauseFunc]bool{}}
 }
 
 // rtt is the shortest recent round trip, as the longer ones met a queue. One that is not known counts as long.
@@ -88,9 +97,10 @@ func (c *coordinator) rtt() time.Duration {
 
 // take returns the coordinator for a call that those have failed already, or nil if none is left. One that is down is
 // left only if all are. After one has shed the call, only those that have shed nothing lately are left.
-func (p *pool) take(tried []*coordinator, shed bool, avoid func(*coordinator, time.Time) bool, now time.Time) *coordinator {
+func (p *pool) take(w wish, tried []*coordinator, shed bool, avoid func(*coordinator, time.Time) bool, now time.Time) *coordinator {
 	full := func(c *coordinator) bool { return now.Before(c.fullUntil) }
-	left := prefer(slices.Clone(p.members), func(c *coordinator) bool { return !c.down })
+	p.left = append(p.left[:0], p.members...)
+	left := prefer(p.left, func(c *coordinator) bool { return !c.down })
 	left = slices.DeleteFunc(left, func(c *coordinator) bool {
 		return slices.Contains(tried, c) || shed && (c.down || full(c))
 	})
@@ -100,35 +110,23 @@ func (p *pool) take(tried []*coordinator, shed bool, avoid func(*coordinator, ti
 	if avoid != nil {
 		left = prefer(left, func(c *coordinator) bool { return !avoid(c, now) })
 	}
-	if p.sticky {
-		left = prefer(left, func(c *coordinator) bool { return c == p.home })
-	} else {
-		left = nearest(left, full)
+	switch issuer := slices.IndexFunc(left, func(c *coordinator) bool { return c.url == w.issuer }); {
+	case p.sticky && slices.Contains(left, p.home):
+	case p.sticky:
+		p.home = p.deal(left, p.members, 0)
+	case issuer >= 0:
+		p.home = left[issuer]
+	default:
+		p.home = p.deal(p.nearest(left, w.area, full), p.members, w.area)
 	}
-	p.home, p.usedAt = left[rand.N(len(left))], now
+	p.usedAt = now
 	p.home.open++
+	p.home.unpinged++
 	return p.home
 }
 
 func (p *pool) inUse(now time.Time) bool {
 	return now.Sub(p.usedAt) <= inUseFor || slices.ContainsFunc(p.members, func(c *coordinator) bool { return len(c.owed) > 0 })
-}
-
-// nearest returns those that are about as near as the nearest with room, and are keeping up. A random part of a
-// coordinator's backlog counts as distance, so the longer that is, the more of its calls it shares with farther ones.
-func nearest(from []*coordinator, full func(*coordinator) bool) []*coordinator {
-	if !slices.ContainsFunc(from, func(c *coordinator) bool { return !full(c) }) {
-		return from
-	}
-	reach, part := time.Duration(math.MaxInt64), rand.Float64()
-	for _, c := range from {
-		if !full(c) {
-			reach = min(reach, c.rtt()*5/4+nearSlack+time.Duration(part*float64(c.backlog.wait)))
-		}
-	}
-	from = prefer(from, func(c *coordinator) bool { return c.rtt() <= reach })
-	fewest := slices.MinFunc(from, func(a, b *coordinator) int { return a.open - b.open }).open
-	return prefer(from, func(c *coordinator) bool { return c.open <= 2*fewest+spareCalls })
 }
 
 // prefer keeps the coordinators that are good, unless none is.
@@ -178,9 +176,14 @@ func (p *pool) answeredAfter(then time.Time, c *coordinator) bool {
 	return slices.ContainsFunc(p.members, func(other *coordinator) bool { return other != c && !other.down && other.heardAt.After(then) })
 }
 
-func (c *coordinator) noteTrip(trip time.Duration) {
+// noteTrip keeps the shortest trip of each second, so that many pings in a rush do not push out those from before it.
+func (c *coordinator) noteTrip(trip time.Duration, now time.Time) {
 	const kept = 16
-	c.trips = append(c.trips[max(0, len(c.trips)+1-kept):], trip)
+	if last := len(c.trips) - 1; len(c.trips) >= firstTrips && now.Sub(c.trippedAt) < pingEvery {
+		c.trips[last] = min(c.trips[last], trip)
+	} else {
+		c.trips, c.trippedAt = append(c.trips[max(0, len(c.trips)+1-kept):], trip), now
+	}
 	c.shortest = slices.Min(c.trips)
 }
 
@@ -214,13 +217,23 @@ func (p *pool) watch(now time.Time) (ping []*coordinator) {
 		hasty = append(hasty, p.nextWitnesses(hasty, now)...)
 	}
 	for _, c := range p.members {
-		since := now.Sub(c.pingedAt)
-		unsure := !p.sticky && !c.down && len(c.trips) < firstTrips
-		if !c.pinging && ((slices.Contains(hasty, c) || unsure) && since >= hastyPing || c.down && since >= failedFor || !p.sticky && since >= pingEvery) {
-			c.pinging, c.pingedAt, ping = true, now, append(ping, c)
+		if !c.pinging && p.pingIsDue(c, slices.Contains(hasty, c), now.Sub(c.pingedAt)) {
+			c.pinging, c.pingedAt, c.unpinged, ping = true, now, 0, append(ping, c)
 		}
 	}
 	return ping
+}
+
+func (p *pool) pingIsDue(c *coordinator, hasty bool, since time.Duration) bool {
+	switch {
+	case hasty || !p.sticky && !c.down && len(c.trips) < firstTrips:
+		return since >= hastyPing
+	case c.down:
+		return since >= failedFor
+	case c.unpinged >= busyCalls:
+		return since >= busyPing && !p.sticky
+	}
+	return since >= pingEvery && !p.sticky
 }
 
 // nextWitnesses returns those, other than the quiet ones, that were pinged longest ago.

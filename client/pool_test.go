@@ -15,7 +15,7 @@ var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 func poolAt(trips ...float64) *pool {
 	p := newPool([]string{"a", "b", "c", "d"}[:len(trips)], false)
 	for i, ms := range trips {
-		p.members[i].noteTrip(time.Duration(ms * float64(time.Millisecond)))
+		p.members[i].noteTrip(time.Duration(ms*float64(time.Millisecond)), noon)
 	}
 	return p
 }
@@ -24,7 +24,7 @@ func poolAt(trips ...float64) *pool {
 func shares(p *pool, now time.Time) map[string]float64 {
 	got := map[string]float64{}
 	for range 3000 {
-		c := p.take(nil, false, nil, now)
+		c := p.take(wish{}, nil, false, nil, now)
 		c.open--
 		got[c.url]++
 	}
@@ -46,7 +46,7 @@ func playQueues(p *pool, from time.Time, capacity int) (share float64, longest t
 	freeAt := map[*coordinator]time.Time{}
 	for i := range asks {
 		now := from.Add(time.Duration(i) * time.Millisecond)
-		c := p.take(nil, false, nil, now)
+		c := p.take(wish{}, nil, false, nil, now)
 		c.open--
 		waited := max(freeAt[c].Sub(now), 0)
 		freeAt[c] = now.Add(waited + time.Second/time.Duration(capacity))
@@ -92,7 +92,7 @@ func TestACoordinatorThatShedsSharesItsWorkWithFartherOnes(t *testing.T) {
 	assert.Equal(t, map[string]float64{"a": 3000}, shares(p, noon.Add(fullFor)))
 
 	p.members[1].fullUntil, p.members[2].fullUntil = noon.Add(fullFor), noon.Add(fullFor)
-	assert.Nil(t, p.take(p.members[:1], true, nil, noon), "when all are full, a refusal must stay cheap")
+	assert.Nil(t, p.take(wish{}, p.members[:1], true, nil, noon), "when all are full, a refusal must stay cheap")
 }
 
 func TestASilentCoordinatorIsLeftUntilItAnswersAgain(t *testing.T) {
@@ -106,7 +106,7 @@ func TestASilentCoordinatorIsLeftUntilItAnswersAgain(t *testing.T) {
 	} {
 		p, now := poolAt(1, 20), noon
 		call, end := context.WithCancelCause(t.Context())
-		p.take(nil, false, nil, now).owe(&end, now)
+		p.take(wish{}, nil, false, nil, now).owe(&end, now)
 		pass := func(d time.Duration) {
 			for until := now.Add(d); now.Before(until); now = now.Add(watchEvery) {
 				for _, pinged := range p.watch(now) {
@@ -135,7 +135,7 @@ func TestAQuietCoordinatorCostsFewPingsUnlessWitnessesAreHardToFind(t *testing.T
 		for _, c := range p.members {
 			c.pingedAt = noon
 			for range firstTrips {
-				c.noteTrip(time.Millisecond)
+				c.noteTrip(time.Millisecond, noon)
 			}
 		}
 		call, end := context.WithCancelCause(t.Context())

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"runtime"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +25,8 @@ const (
 	tick = 250 * time.Millisecond
 	// A stream is pinged every pingEvery, and closed when it has had no call for idleFor.
 	idleFor = 30 * time.Second
+	// quietAfter is long enough that a call on another stream is likely to do better.
+	quietAfter = 2 * tick
 	// moveWhenFull is the least age of a stream that leaves an overloaded coordinator, so that handshakes add little to the load.
 	moveWhenFull = 5 * time.Second
 	// upgradeTimeout is a proxy's time to get the upgrade from a coordinator, which may be frozen.
@@ -42,28 +44,22 @@ var (
 	errClosed      = errors.New("the stream to the coordinator was closed")
 )
 
-// streams holds one stream for each coordinator that is in use.
-type streams struct {
-	transport *transport
-	header    http.Header
-	oneURL    bool // With more, the pool moves calls off an overloaded coordinator.
-
-	mu         sync.Mutex // It guards each stream too.
-	current    map[string]*stream
-	plainUntil map[string]time.Time
-}
-
 // A stream carries calls to one coordinator. Those that are made while a message is being written share the next.
 type stream struct {
 	*streams
-	base string
-	ctx  context.Context
-	end  context.CancelCauseFunc
-	wake chan struct{} // for the writer
+	lanes *lanes
+	base  string
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	wake  chan struct{} // for the writer
 
 	unsent []*call
 	open   map[uint64]*call
 	lastID uint64
+	// A stream that is opened beside others is proven once trial, a ping, has succeeded. Any other is once it has connected.
+	trial *call
+	// It is quiet while a call has waited for quietAfter with no word from the coordinator.
+	proven, quiet, retired bool
 	// These are times since the stream connected.
 	now, heardAt, usedAt time.Duration
 }
@@ -79,16 +75,10 @@ type call struct {
 // call returns the JSON of the answer, or the coordinator's problem, or errNoStream.
 func (all *streams) call(ctx context.Context, base, word string, body []byte) ([]byte, error) {
 	all.mu.Lock()
-	s := all.current[base]
+	s := all.choose(base)
 	if s == nil {
-		if time.Now().Before(all.plainUntil[base]) {
-			all.mu.Unlock()
-			return nil, errNoStream
-		}
-		s = &stream{streams: all, base: base, wake: make(chan struct{}, 1), open: map[uint64]*call{}}
-		s.ctx, s.end = context.WithCancelCause(context.Background())
-		all.current[base] = s
-		go s.run()
+		all.mu.Unlock()
+		return nil, errNoStream
 	}
 	c := s.add(word, body)
 	s.usedAt = s.now
@@ -105,15 +95,6 @@ func (all *streams) call(ctx context.Context, base, word string, body []byte) ([
 		s.end(errSilent) // A new connection is quicker than TCP to notice a healed network.
 	}
 	return nil, context.Cause(ctx)
-}
-
-// close has each stream end once its open calls are answered.
-func (all *streams) close() {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, s := range all.current {
-		s.retire()
-	}
 }
 
 // add needs mu.
@@ -141,9 +122,7 @@ func (s *stream) shouldMove(p *api.Problem) bool {
 
 // retire sends later calls to a new stream, and ends this one if it has no open call. It needs mu.
 func (s *stream) retire() {
-	if s.current[s.base] == s {
-		delete(s.current, s.base)
-	}
+	s.retired, s.lanes.streams = true, slices.DeleteFunc(s.lanes.streams, func(other *stream) bool { return other == s })
 	if len(s.open) == 0 {
 		s.end(errClosed)
 	}
@@ -155,6 +134,11 @@ func (s *stream) run() {
 	conn, err := s.connect(trusting)
 	if err == nil {
 		defer func() { _ = conn.CloseNow() }()
+		s.mu.Lock()
+		if s.trial == nil {
+			s.lanes.prove(s)
+		}
+		s.mu.Unlock()
 		go func() { s.end(s.read(conn)) }()
 		go func() { s.end(s.write(conn)) }()
 		// A network that was slow to connect needs as long for an answer.
@@ -163,10 +147,10 @@ func (s *stream) run() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if errors.Is(err, errProxyFailed) {
-		s.plainUntil[s.base] = time.Now().Add(plainBriefly)
-	} else if errors.Is(err, errNoStream) {
-		s.plainUntil[s.base] = time.Now().Add(plainFor)
+	if errors.Is(err, errProxyFailed) && len(s.lanes.streams) <= 1 {
+		s.lanes.plainUntil = time.Now().Add(plainBriefly)
+	} else if errors.Is(err, errNoStream) && !errors.Is(err, errProxyFailed) {
+		s.lanes.plainUntil = time.Now().Add(plainFor)
 	}
 	for _, c := range s.open {
 		s.finish(c, err)
@@ -231,6 +215,7 @@ func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 		s.mu.Lock()
 		s.now += tick
 		for _, c := range s.open {
+			s.quiet = s.quiet || s.now-max(c.madeAt, s.heardAt) >= quietAfter
 			if s.now-c.madeAt > timeout {
 				late := fmt.Errorf("%s did not answer: %w", s.base, context.DeadlineExceeded)
 				if s.heardAt > c.madeAt {
@@ -241,7 +226,7 @@ func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 				}
 			}
 		}
-		if outdated || s.current[s.base] != s || s.now-s.usedAt > idleFor {
+		if outdated || s.retired || s.now-s.usedAt > idleFor {
 			s.retire()
 		} else if s.now-pingedAt >= pingEvery && s.open[ping] == nil { // Callers may give up too soon to tell.
 			if ping != 0 && s.now-pingedAt == pingEvery { // The network is no longer slow.
@@ -304,7 +289,7 @@ func (s *stream) read(conn *websocket.Conn) error {
 func (s *stream) deliver(message []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heardAt = s.now
+	s.heardAt, s.quiet = s.now, false
 	for line := range bytes.Lines(message) {
 		word, id, body, err := calls.Parse(line)
 		if err != nil {
@@ -315,7 +300,9 @@ func (s *stream) deliver(message []byte) error {
 			s.retire()
 		case c != nil && string(word) == calls.OK:
 			c.body = body
-			s.finish(c, nil)
+			if s.finish(c, nil); c == s.trial {
+				s.lanes.prove(s)
+			}
 		case c != nil && string(word) == calls.Problem:
 			problem := new(api.Problem)
 			if err := json.Unmarshal(body, problem); err != nil {
@@ -326,7 +313,7 @@ func (s *stream) deliver(message []byte) error {
 			}
 		}
 	}
-	if s.current[s.base] != s {
+	if s.retired {
 		s.retire()
 	}
 	return nil

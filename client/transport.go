@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -21,7 +21,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"regioncheck/internal/base/proxy"
-	"regioncheck/internal/base/sockets"
 )
 
 const (
@@ -41,6 +40,7 @@ type transport struct {
 	// setup is how long the latest connection took to make. A slow network needs that long for an answer too.
 	setup     atomic.Int64
 	abandoned abandoned
+	turn      atomic.Uint32 // among the addresses of a name
 	// oneURL says that a call has no other coordinator to turn to, and opensSpares that openSpares is running.
 	oneURL      bool
 	opensSpares atomic.Bool
@@ -62,6 +62,7 @@ func newTransport(config Config) (*transport, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
+	t.turn.Store(rand.Uint32())
 	proxy.Use(t.current)
 	return t, t.reread()
 }
@@ -85,7 +86,7 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 	}
 	opens.abortWith(cancel)
 	conn, err := redial(ctx, net.Conn.Close, func(ctx context.Context) (net.Conn, error) {
-		return sockets.Default.Dial(ctx, netip.Addr{}, network, address)
+		return t.dialName(ctx, network, address)
 	})
 	if err != nil {
 		opens.end()

@@ -149,7 +149,11 @@ func (g *Generator) addTenants(place caller, all []string) (failure error) {
 	}
 	for name, apiKey := range config.APIKeys {
 		place.tenant = name
-		g.tenants[place] = &tenant{backend: connect(apiKey, all...), provers: connect("", all...), each: each}
+		t := &tenant{backend: connect(apiKey, all...), each: each}
+		if t.provers = t.backend; config.Unbatched || config.SingleAsks { // Otherwise the backend submits, as in production.
+			t.provers = connect("", all...)
+		}
+		g.tenants[place] = t
 	}
 	return failure
 }
