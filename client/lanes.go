@@ -123,6 +123,16 @@ func (l *lanes) prove(s *stream) {
 	}
 }
 
+// endQuiet is for when a stream has died of silence. Its calls are repeated only once, and so must not go to another that is about to.
+func (l *lanes) endQuiet(cause error) {
+	for _, s := range slices.Clone(l.streams) {
+		if s.quiet {
+			s.end(cause)
+			s.retire()
+		}
+	}
+}
+
 // close has each stream end once its open calls are answered.
 func (all *streams) close() {
 	all.mu.Lock()

@@ -38,6 +38,7 @@ type cluster struct {
 	mu      sync.Mutex
 	urls    []string
 	unready map[int]bool
+	frozen  bool // coordinator 0
 }
 
 func (c *cluster) change(f func()) {
@@ -76,6 +77,9 @@ func (c *cluster) coordinator(n int) http.HandlerFunc {
 			for line := range bytes.Lines(message) {
 				_, id, _, _ := calls.Parse(line)
 				c.change(func() {
+					if c.frozen && n == 0 {
+						return
+					}
 					if c.unready[n] {
 						answers = calls.Append(answers, calls.Problem, id, []byte(`{"code":"unavailable"}`))
 					} else {
@@ -83,7 +87,9 @@ func (c *cluster) coordinator(n int) http.HandlerFunc {
 					}
 				})
 			}
-			_ = conn.Write(r.Context(), websocket.MessageText, answers)
+			if answers != nil {
+				_ = conn.Write(r.Context(), websocket.MessageText, answers)
+			}
 		}
 	}
 }
@@ -185,5 +191,26 @@ func TestStreamsBehindOneURLMoveToCoordinatorsThatAreReady(t *testing.T) {
 		c.check(service, 31)
 		shares, _ = c.check(service, 40)
 		assert.InDeltaSlice(t, []float64{0.25, 0.25, 0.25, 0.25}, shares[:], 0.1)
+	})
+}
+
+func TestNoCallFailsWhenAllStreamsAreToOneCoordinatorThatFreezes(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *cluster) {
+		t.Helper()
+		var next atomic.Int32
+		service := c.client(c.serve(func(w http.ResponseWriter, r *http.Request) { c.coordinator(int(next.Load()))(w, r) }))
+		c.urls = []string{"https://c0.test", "https://c1.test", "https://c2.test", "https://c3.test"}
+		c.check(service, 3)
+		c.change(func() { c.frozen = true })
+		next.Store(1)
+		var asks sync.WaitGroup
+		for range 10 {
+			asks.Go(func() {
+				_, err := service.Challenge(t.Context(), api.Ask{})
+				assert.NoError(t, err)
+			})
+			time.Sleep(300 * time.Millisecond)
+		}
+		asks.Wait()
 	})
 }

@@ -223,6 +223,7 @@ func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 				} else {
 					s.retire()
 					s.end(late)
+					s.lanes.endQuiet(late)
 				}
 			}
 		}
