@@ -68,6 +68,8 @@ type Ask struct {
 	Reference Reference       `json:"reference,omitzero" member:"filled"`
 	// ZonesByDevice lets the Decision take the device's word that it is clear of the region's zones. A gate must be told too.
 	ZonesByDevice bool `json:"zones_by_device,omitzero"`
+	// Network is the kind of network that the subject's address is on. It needs cluster version 4.
+	Network Network `json:"network,omitzero" member:"filled"`
 	// Previous is the token of the subject's last verdict, of any key and region. It needs NearKm, and can only add DoubtImpossibleTravel.
 	Previous string  `json:"previous,omitzero" member:"filled"`
 	Trigger  Trigger `json:"trigger,omitzero" member:"filled"`

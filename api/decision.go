@@ -92,6 +92,22 @@ const (
 	DoubtZonesUnproven Doubt = "zones_unproven"
 )
 
+// Network is the kind of link behind an address. It is the tenant's word, and changes nothing else in a verdict. A cheater
+// cannot have a carrier's address without crossing a carrier's link, so each kind can have a NearKm of its own.
+type Network string
+
+// The kinds of network.
+const (
+	NetworkFibre Network = "fibre"
+	// NetworkCable is also for DSL, and for a home whose kind of line is not known.
+	NetworkCable     Network = "cable"
+	NetworkMobile    Network = "mobile"
+	NetworkSatellite Network = "satellite"
+	NetworkBusiness  Network = "business"
+	// NetworkHosting is a data centre, as most VPNs' exits are.
+	NetworkHosting Network = "hosting"
+)
+
 // Reference is what a tenant's other location check said of the same subject. It changes nothing in a verdict, and
 // is kept so that the two checks can be compared.
 type Reference string

@@ -2213,6 +2213,7 @@ components:
           type: string
           minLength: 1
         trigger: {$ref: '#/components/schemas/Trigger'}
+        network: {$ref: '#/components/schemas/Network'}
         subject:
           description: The tenant's name for whoever is checked. The limit is in bytes of UTF-8.
           type: string
@@ -2352,10 +2353,12 @@ components:
         anchored: {type: boolean, description: Says that one verifier's disc lies wholly inside the region.}
         decision: {$ref: '#/components/schemas/Decision'}
         doubt: {$ref: '#/components/schemas/Doubt'}
+        doubts: {$ref: '#/components/schemas/Doubts'}
         near_km: {type: number, description: The ask's.}
         device: {$ref: '#/components/schemas/StatedDevice'}
         reference: {$ref: '#/components/schemas/Reference'}
         trigger: {$ref: '#/components/schemas/Trigger'}
+        network: {$ref: '#/components/schemas/Network'}
         zones: {$ref: '#/components/schemas/ZoneFinding'}
         travel: {$ref: '#/components/schemas/Travel'}
         recheck: {$ref: '#/components/schemas/Recheck'}
@@ -2418,6 +2421,16 @@ components:
       type: string
       enum: [other_address, unmeasured, too_far, in_zone, impossible_travel, device_flagged, device_stale, no_device,
         device_outside, device_vague, device_contradicted, zones_unproven]
+    Doubts:
+      description: All that hold, in their order, so doubt is among them. They come with rule 5, and with any ask that needed cluster version 4.
+      type: array
+      items: {$ref: '#/components/schemas/Doubt'}
+    Network:
+      description: >-
+        The kind of link behind the subject's address. It is the tenant's word, and changes nothing else in a verdict.
+        cable is also for DSL, and for a home whose kind of line is not known. It needs cluster version 4.
+      type: string
+      enum: [fibre, cable, mobile, satellite, business, hosting]
     DeviceFlag:
       description: Something that a platform knows against its own position. Any gives the doubt device_flagged.
       type: string
@@ -2473,6 +2486,7 @@ components:
         km: {type: number, description: The least distance between the two.}
         seconds: {type: integer, format: int64, description: The most time that can have passed.}
         impossible: {type: boolean, description: 'It takes more than 1,200 km/h.'}
+        clears_at: {type: integer, format: int64, description: 'From when, in Unix seconds, a check that found the same places would not be impossible. It needs rule 5.'}
     Clearance:
       description: >-
         proven_clear is shown by timing, with the protections of CONFIRMED. device_clear is only the device's word, which a
@@ -3975,10 +3989,12 @@ components:
         anchored: {type: boolean, description: Says that one verifier's disc lies wholly inside the region.}
         decision: {$ref: '#/components/schemas/Decision'}
         doubt: {$ref: '#/components/schemas/Doubt'}
+        doubts: {$ref: '#/components/schemas/Doubts'}
         near_km: {type: number, description: The ask's.}
         device: {$ref: '#/components/schemas/StatedDevice'}
         reference: {$ref: '#/components/schemas/Reference'}
         trigger: {$ref: '#/components/schemas/Trigger'}
+        network: {$ref: '#/components/schemas/Network'}
         zones: {$ref: '#/components/schemas/ZoneFinding'}
         travel: {$ref: '#/components/schemas/Travel'}
         recheck: {$ref: '#/components/schemas/Recheck'}

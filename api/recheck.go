@@ -75,6 +75,8 @@ type Travel struct {
 	Seconds int64   `json:"seconds"`
 	// Impossible says that it takes more than TravelKmh.
 	Impossible bool `json:"impossible"`
+	// ClearsAt is from when, in Unix seconds, a check that found the same places would not be Impossible. It needs DiscsRule.
+	ClearsAt int64 `json:"clears_at,omitzero"`
 }
 
 // NeverFresh is the "exp" of a verdict that a reader would wrongly take if it knew nothing of zones, of travel, or of

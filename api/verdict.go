@@ -112,18 +112,22 @@ type Finding struct {
 	Decision Decision `json:"decision,omitzero"`
 	// Doubt is the cause of DecisionNeither, and empty with DecisionNear. With DecisionConfirmed it can only be about the device or travel.
 	Doubt Doubt `json:"doubt,omitzero"`
-	// NearKm, Device, Reference and Trigger are the ask's.
+	// Doubts are all that hold, in their order, so Doubt is among them. They come with DiscsRule, and with any ask that
+	// needed cluster version 4.
+	Doubts []Doubt `json:"doubts,omitempty"`
+	// NearKm, Device, Reference, Trigger and Network are the ask's.
 	NearKm    *float64      `json:"near_km,omitzero"`
 	Device    *StatedDevice `json:"device,omitzero"`
 	Reference Reference     `json:"reference,omitzero"`
 	Trigger   Trigger       `json:"trigger,omitzero"`
+	Network   Network       `json:"network,omitzero"`
 	// Zones is set if the region has exclusion zones. Outcome takes no notice of them.
 	Zones *ZoneFinding `json:"zones,omitzero"`
 	// Travel is set if the ask had a previous verdict, recent enough to rule any place out.
 	Travel *Travel `json:"travel,omitzero"`
 	// Recheck is the region's rule.
 	Recheck Recheck `json:"recheck,omitzero"`
-	// LifeSeconds is how long after its challenge's issue the verdict is fresh. It comes with any of the four above, with
+	// LifeSeconds is how long after its challenge's issue the verdict is fresh. It comes with any of the above from Trigger on, with
 	// a device's date or flags, and with DiscsRule. It overrules "exp", which may be NeverFresh.
 	LifeSeconds *int64 `json:"life_seconds,omitzero"`
 }

@@ -123,10 +123,12 @@ type weighing struct {
 	Travel    *api.Travel       `json:"travel,omitzero"`
 	Recheck   api.Recheck       `json:"recheck,omitzero"`
 	Life      *int64            `json:"life_seconds,omitzero"`
+	Doubts    []api.Doubt       `json:"doubts,omitempty"`
+	Network   api.Network       `json:"network,omitzero"`
 }
 
 func weighingOf(f *api.Finding) weighing {
-	return weighing{f.Decision, f.Doubt, f.NearKm, f.Device, f.Reference, f.Trigger, f.Zones, f.Travel, f.Recheck, f.LifeSeconds}
+	return weighing{f.Decision, f.Doubt, f.NearKm, f.Device, f.Reference, f.Trigger, f.Zones, f.Travel, f.Recheck, f.LifeSeconds, f.Doubts, f.Network}
 }
 
 type gist struct {

@@ -147,6 +147,7 @@ func TestGateStopsAConfirmedThatIsNotTheOneWanted(t *testing.T) {
 			NearKm     float64
 			Device     *evidence.Device
 			Gives      []string
+			Doubts     []evidence.Doubt
 		}
 		require.NoError(t, errors.Join(json.Unmarshal(table.Usual, &c), json.Unmarshal(text, &c)))
 		want, issued := c.Want.Want, time.Now().Unix()-c.AgeSeconds
@@ -165,6 +166,9 @@ func TestGateStopsAConfirmedThatIsNotTheOneWanted(t *testing.T) {
 			located = strings.TrimSpace(fmt.Sprint(found.Result, " ", found.Doubt))
 		}
 		assert.Equal(t, c.Gives, []string{codeOf(pass), codeOf(near), located}, "%s", text)
+		if c.Doubts != nil {
+			assert.Equal(t, c.Doubts, found.Doubts, "%s", text)
+		}
 	}
 }
 

@@ -48,7 +48,9 @@ const (
 type Location struct {
 	Result Result
 	// Doubt is the cause of Neither, and empty with Near. With Confirmed it is DoubtNoDevice, DoubtDeviceVague or one of Want.ConfirmedDespite.
-	Doubt  Doubt
+	Doubt Doubt
+	// Doubts are all that hold, in their order.
+	Doubts []Doubt
 	Claims *api.Claims
 }
 
@@ -76,6 +78,8 @@ func (g *Gate) Locate(ctx context.Context, token string, want Want, nearKm float
 	}
 	found := &Location{Claims: claims}
 	limits := decision.Limits{Addresses: wanted, NearKm: nearKm, ZonesByDevice: want.ZonesByDevice, ConfirmedDespite: want.ConfirmedDespite}
-	found.Result, found.Doubt = decision.Of(want.finding(claims), limits, stated)
+	finding := want.finding(claims)
+	found.Result, found.Doubt = decision.Of(finding, limits, stated)
+	found.Doubts = decision.Doubts(finding, limits, stated)
 	return found, nil
 }

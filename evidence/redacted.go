@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ func (b *batch) checkRedacted(e *entry) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("the service did not sign its redaction: %w", err)
-	case c.Tenant != b.tenant, c.Seq != e.Seq, c.SavedMs != e.SavedMs, c.Chain != e.Chain, e.gist != redactedGist(c), e.Basis != nil, e.weighing != (weighing{}),
+	case c.Tenant != b.tenant, c.Seq != e.Seq, c.SavedMs != e.SavedMs, c.Chain != e.Chain, e.gist != redactedGist(c), e.Basis != nil, !reflect.ValueOf(e.weighing).IsZero(),
 		!bytes.Equal(e.Body, redactedBody(c)), !e.Redacted.At.Equal(time.UnixMilli(c.RedactedMs)), e.Redacted.By != c.RedactedBy:
 		return errors.New("it is not what its redaction was signed for")
 	}

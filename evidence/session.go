@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/signed"
 )
 
@@ -30,6 +31,10 @@ type SessionConfig struct {
 	// The session sets Address.
 	Wants  []Want
 	NearKm float64
+	// NetworkOf, if set, says what kind of network an address is on, or "" if that is not known. Each ask names it.
+	NetworkOf func(address string) api.Network
+	// NearKmOn lowers NearKm for some kinds of network. It needs NetworkOf.
+	NearKmOn map[api.Network]float64
 	// Check adds the device's present position to the ask and makes one check, as with client.Client.Check.
 	// It must end with its context. A session never calls it twice at once.
 	Check func(context.Context, api.Ask) (*api.Verdict, error)
@@ -87,10 +92,11 @@ type Session struct {
 type checkResult struct {
 	address string
 	// news is the session's count when the check began.
-	news  uint64
-	token string
-	want  Want
-	err   error
+	news   uint64
+	token  string
+	want   Want
+	nearKm float64
+	err    error
 }
 
 // ErrSessionClosed is the error of a Session after Close.
@@ -103,6 +109,14 @@ func NewSession(config SessionConfig) (*Session, error) {
 	}
 	if config.Previous == nil {
 		return nil, fmt.Errorf("%w: a session needs Previous, the store that all of the subject's sessions share, or else NoStore()", ErrBadWant)
+	}
+	if len(config.NearKmOn) > 0 && config.NetworkOf == nil {
+		return nil, fmt.Errorf("%w: NearKmOn needs NetworkOf", ErrBadWant)
+	}
+	for network, km := range config.NearKmOn {
+		if network == "" || !slices.Contains(challenge.Networks, network) || !(km >= 0 && km <= config.NearKm) {
+			return nil, fmt.Errorf("%w: NearKmOn takes %q, each with a distance of at most NearKm", ErrBadWant, challenge.Networks[1:])
+		}
 	}
 	return &Session{config: config, turn: make(chan struct{}, 1)}, nil
 }
@@ -285,12 +299,14 @@ func (s *Session) loadPrevious(ctx context.Context, replaced *string) (string, e
 
 func (s *Session) tryCheck(ctx context.Context, address string, trigger api.Trigger, previous string) (*checkResult, *Location) {
 	failed := func(err error) *checkResult { return &checkResult{address: address, err: err} }
-	verdict, err := s.obtain(ctx, s.ask(address, trigger, previous))
+	ask := s.ask(address, trigger, previous)
+	nearKm := *ask.NearKm
+	verdict, err := s.obtain(ctx, ask)
 	if err != nil {
 		return failed(err), nil
 	}
 	chosen := slices.IndexFunc(s.config.Wants, func(w Want) bool { return w.Region == verdict.Region })
-	result := &checkResult{address: address, token: verdict.Token, want: s.config.Wants[max(chosen, 0)]}
+	result := &checkResult{address: address, token: verdict.Token, want: s.config.Wants[max(chosen, 0)], nearKm: nearKm}
 	result.want.Address = api.Addresses{address}
 	found, err := s.weigh(ctx, result)
 	if err == nil || errors.Is(err, ErrStale) { // At the border a true verdict has no life at all.
@@ -343,7 +359,7 @@ func (s *Session) weigh(ctx context.Context, result *checkResult) (*Location, er
 	if result.err != nil {
 		return nil, result.err
 	}
-	return s.config.Gate.Locate(ctx, result.token, result.want, s.config.NearKm, nil)
+	return s.config.Gate.Locate(ctx, result.token, result.want, result.nearKm, nil)
 }
 
 func (s *Session) ask(address string, trigger api.Trigger, previous string) api.Ask {
@@ -351,6 +367,12 @@ func (s *Session) ask(address string, trigger api.Trigger, previous string) api.
 	ask := api.Ask{
 		Subject: want.Subject, SubjectKey: *want.SubjectKey, Context: want.Context, Policy: want.Policy, ZonesByDevice: want.ZonesByDevice,
 		ExpectAddress: api.Addresses{address}, NearKm: new(s.config.NearKm), Trigger: trigger, Previous: previous,
+	}
+	if s.config.NetworkOf != nil {
+		ask.Network = s.config.NetworkOf(address)
+	}
+	if km, lowered := s.config.NearKmOn[ask.Network]; lowered {
+		ask.NearKm = &km
 	}
 	if len(s.config.Wants) == 1 {
 		ask.Region = want.Region

@@ -22,8 +22,9 @@ func (a *app) auditCompareCommand() *cobra.Command {
 		Short: "Compare the decisions with those of the tenant's present location check",
 		Long: `Compare a period's decisions with the reference in each ask, which is what the tenant's present
 location check said. For each region it gives the shares that were confirmed, near and neither,
-where the two checks disagree, and what each choice of near_km would have refused. It counts as a
-gate does, so a verdict whose life was over when it was saved is neither, with the doubt stale.`,
+where the two checks disagree, and what each choice of near_km would have refused. It suggests a
+near_km for each kind of network that the asks named. It counts as a gate does, so a verdict
+whose life was over when it was saved is neither, with the doubt stale.`,
 		Example: `  regioncheck audit compare --svg trial.svg
   regioncheck audit compare --from 2027-01-03 --to 2027-01-10 --region US-CO --json
   regioncheck audit compare --near-km 2000 --disagreements disagreements.csv`,

@@ -17,7 +17,7 @@ import (
 // printVerdict names the verifier that a verdict rests on, if it can. That takes the border, and so an API key.
 func (a *app) printVerdict(cmd *cobra.Command, service *client.Client, v *api.Verdict) error {
 	return a.print(cmd, v, func(w io.Writer) {
-		why := v.Reason.Sentence()
+		why := v.Why()
 		if v.Reason == api.ReasonRestsOnOneVerifier {
 			if found, err := fetchCase(cmd.Context(), service, v); err == nil {
 				why = found.Why()
@@ -82,6 +82,14 @@ func writeDecision(w io.Writer, v *api.Verdict) {
 	}
 	if v.Doubt != "" {
 		fmt.Fprintf(w, "doubt\t%s\n", v.Doubt)
+	}
+	for _, doubt := range v.Doubts {
+		if doubt != v.Doubt {
+			fmt.Fprintf(w, "doubt\t%s\n", doubt)
+		}
+	}
+	if v.Network != "" {
+		fmt.Fprintf(w, "network\t%s, by the tenant's word\n", v.Network)
 	}
 	if d := v.Device; d != nil {
 		side := "inside"

@@ -38,6 +38,8 @@ func checkAsk(ask *api.Ask) error {
 		return api.Refuse(api.CodeBadRequest, "regions needs device, whose position chooses one")
 	case !slices.Contains(challenge.Triggers, ask.Trigger):
 		return api.Refuse(api.CodeBadRequest, "trigger must be one of %q, not %.40q", challenge.Triggers[1:], ask.Trigger)
+	case !slices.Contains(challenge.Networks, ask.Network):
+		return api.Refuse(api.CodeBadRequest, "network must be one of %q, not %.40q", challenge.Networks[1:], ask.Network)
 	case ask.Subject == "":
 		return api.Refuse(api.CodeBadRequest, "subject is missing")
 	case ask.SubjectKey == "":

@@ -76,6 +76,9 @@ func (r *rig) proveIssued(issued *api.Challenge, link time.Duration) (_ *api.Cla
 	found, err := gate.Locate(r.t.Context(), verdict.Token, want, *terms.NearKm, nil)
 	require.NoError(r.t, err)
 	require.Equal(r.t, []any{claims.Decision, claims.Doubt}, []any{found.Result, found.Doubt})
+	if verdict.Rule >= api.DiscsRule {
+		require.Equal(r.t, claims.Doubts, found.Doubts)
+	}
 	return claims, verdict.Token
 }
 
@@ -162,6 +165,7 @@ func TestMistakesInTheExtraTermsAreRefused(t *testing.T) {
 			"regions and no device":    func(a *api.Ask) { a.Region, a.Regions, a.Device = "", []string{"US-CO"}, nil },
 			"too many regions":         func(a *api.Ask) { a.Region, a.Regions = "", make([]string, api.MaxRegions+1) },
 			"an unknown trigger":       func(a *api.Ask) { a.Trigger = "whim" },
+			"an unknown network":       func(a *api.Ask) { a.Network = "dsl" },
 			"an unknown flag":          func(a *api.Ask) { a.Device.Flags = []api.DeviceFlag{"mock"} },
 			"a date before 1970":       func(a *api.Ask) { a.Device.MeasuredAt = time.Unix(0, 0) },
 			"previous and no decision": func(a *api.Ask) { a.Previous, a.NearKm, a.Device = "a.b.c", nil, nil },

@@ -36,6 +36,7 @@ type Call struct {
 	rng       *rand.Rand
 	prover    Prover
 	proxy     Proxy
+	exit      *Path // of a tunnel
 
 	began Time
 	now   Time // the prover's present
@@ -77,6 +78,22 @@ func (c *Call) Via(position geo.Point, proxy Proxy) {
 		l.toProxy = halfUp(c.path.Flight(geo.DistanceKm(position, l.to.Position)))
 		l.oneWay = l.toProxy + behind
 	}
+}
+
+// Tunnel routes the call through an exit, whose own link is crossed on the way in and on the way out.
+func (c *Call) Tunnel(exit Path) {
+	c.exit = &exit
+	behind := halfUp(c.path.RoundTripTo(exit.Position) + exit.RoundTripTo(exit.Position))
+	for i := range c.legs {
+		c.legs[i].oneWay = behind + exit.oneWay(c.legs[i].to)
+	}
+}
+
+func (c *Call) jitter() time.Duration {
+	if c.exit == nil {
+		return c.path.jitter(c.rng)
+	}
+	return c.path.jitter(c.rng) + c.exit.jitter(c.rng) + c.exit.jitter(c.rng)
 }
 
 // Move has a verifier reach another machine, at that position, on the same kind of link.
@@ -165,7 +182,7 @@ func (c *Call) arrive(kind wire.Kind, packet []byte, from netip.AddrPort, arrive
 		}
 		// The time of arrival travels behind the packet, in the room that every receive buffer has left.
 		stamped := binary.NativeEndian.AppendUint64(packet, uint64(arrived))
-		c.line.holdRelaxed(arrived+l.oneWay+c.path.jitter(c.rng), c, i*stops+atProver, stamped)
+		c.line.holdRelaxed(arrived+l.oneWay+c.jitter(), c, i*stops+atProver, stamped)
 	}
 }
 

@@ -38,9 +38,9 @@ func (p *Path) RoundTripTo(at geo.Point) time.Duration { return p.roundTrip(at, 
 func (p *Path) TypicalRoundTrip(v *Verifier) time.Duration {
 	const secondOfThree, secondOfSixteen = 1.0/3 + 1.0/2, 1.0/16 + 1.0/15 // in means of an exponential
 	if p.Browser {
-		return p.RoundTrip(v) + p.Signing() + p.delay(browserLeastMs+secondOfSixteen*(browserMeanMs+p.Map.JitterMs))
+		return p.RoundTrip(v) + p.Signing() + p.delay(browserLeastMs+secondOfSixteen*(browserMeanMs+p.Map.JitterMs+p.Map.SpreadMs))
 	}
-	return p.RoundTrip(v) + p.Signing() + p.delay(secondOfThree*p.Map.JitterMs)
+	return p.RoundTrip(v) + p.Signing() + p.delay(secondOfThree*p.Map.JitterMs+p.Map.SpreadMs/2)
 }
 
 // Signing is how long an honest prover takes to sign an answer.
@@ -64,6 +64,9 @@ func (p *Path) oneWay(to *member) time.Duration {
 // jitter draws one round trip's jitter, and a browser's time to answer.
 func (p *Path) jitter(rng *rand.Rand) time.Duration {
 	ms := rng.ExpFloat64() * p.Map.JitterMs
+	if p.Map.SpreadMs > 0 { // Other maps keep their seeded draws.
+		ms += rng.Float64() * p.Map.SpreadMs
+	}
 	if p.Browser {
 		ms += browserLeastMs + rng.ExpFloat64()*browserMeanMs
 	}

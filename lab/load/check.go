@@ -227,6 +227,9 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 	if c.Kind == cheat.MovedData {
 		j.Cheater.Disguise, c.line.KeyAt = c.Site, &[2]float64{c.Site.Lat, c.Site.Lon}
 	}
+	if cheat.IsTunnel(c.Kind) {
+		j.Cheater.Own = g.path(c.Position)
+	}
 	if c.Kind == cheat.Replay {
 		j.Cheater.Stolen, err = c.steal(ctx, j.Cheater.Disguise)
 	}

@@ -153,6 +153,8 @@ func (c *crowd) prover(m member) Prover {
 	p := Prover{Tenant: c.stream.Tenant, Kind: m.kind, Policy: c.stream.Policy, Data: c.stream.Data, ReadUs: c.stream.ReadUs}
 	h := &c.homes[c.weight.Draw(rng)]
 	switch {
+	case cheat.IsTunnel(m.kind):
+		p.Subject, p.Position = c.name+m.kind+"-"+strconv.Itoa(m.number), h.border.DrawTunnel(rng)
 	case m.kind != history.Honest:
 		p.Subject, p.Position = c.name+m.kind+"-"+strconv.Itoa(m.number), h.border.Draw(rng)
 		if m.kind == cheat.MovedData {

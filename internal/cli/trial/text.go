@@ -43,6 +43,16 @@ func (r *Region) write(w io.Writer) {
 			fmt.Fprintf(w, "  %g\t%s\t%d\t%s\t%d\n", l.NearKm, percent(l.PassesRefusedShare), l.PassesRefused, percent(l.FailsTakenShare), l.FailsTaken)
 		}
 	}
+	fmt.Fprintf(w, "\n  The lowest limits at which the distance refuses at most %s of the passes:\n", percent(1.0/spared))
+	fmt.Fprint(w, "\n  NETWORK\tCHECKS\tNEAR_KM\tPASSES REFUSED\tFAILS TAKEN\n")
+	for _, each := range append([]*Region{r}, r.Networks...) {
+		fmt.Fprintf(w, "  %s\t%d\t", cmp.Or(each.Network, "all"), each.Checks)
+		if l := each.Suggested; l != nil {
+			fmt.Fprintf(w, "%g\t%s\t%s\n", l.NearKm, percent(l.PassesRefusedShare), percent(l.FailsTakenShare))
+		} else {
+			fmt.Fprint(w, "-\ttoo few passes\t-\n")
+		}
+	}
 }
 
 func (l Limit) differs(other Limit) bool {

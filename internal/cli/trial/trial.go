@@ -4,6 +4,7 @@ package trial
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ var usualLimits = []float64{
 // A Check is what a comparison needs of one verdict.
 type Check struct {
 	Challenge, Region string
+	Network           api.Network
 	Decision          api.Decision
 	Doubt             api.Doubt
 	Reference         api.Reference
@@ -53,7 +55,7 @@ func CheckOf(rec *record.Record, savedMs int64, nearKm *float64) (Check, bool) {
 		}
 		return decided, doubt
 	}
-	c := Check{Challenge: f.Challenge, Region: strings.Clone(f.Region), Reference: f.Reference, LeastKm: math.Inf(1)}
+	c := Check{Challenge: f.Challenge, Region: strings.Clone(f.Region), Network: f.Network, Reference: f.Reference, LeastKm: math.Inf(1)}
 	c.Decision, c.Doubt = decide(api.MaxNearKm)
 	switch c.Decision {
 	case api.DecisionConfirmed:
@@ -102,9 +104,10 @@ func (c *Counts) add(reference api.Reference) {
 	}
 }
 
-// Region is the comparison for one region.
+// Region is the comparison for one region, or for one kind of network in it.
 type Region struct {
-	Region string `json:"region"`
+	Region  string      `json:"region"`
+	Network api.Network `json:"network,omitzero"`
 	Counts
 	// Confirmed, Near and Neither are shares of the checks, from 0 to 1. Decisions splits them by their doubts.
 	Confirmed float64   `json:"confirmed"`
@@ -115,7 +118,14 @@ type Region struct {
 	Refused Disagreements `json:"refused"`
 	Taken   Disagreements `json:"taken"`
 	Limits  []Limit       `json:"limits"`
+	// Suggested is the lowest limit at which the distance refuses at most 2% of the reference's passes. It needs 50 that some limit takes.
+	Suggested *Limit `json:"suggested,omitzero"`
+	// Networks has the checks whose asks named one.
+	Networks []*Region `json:"networks,omitempty"`
 }
+
+// A suggested limit is a multiple of stepKm, at which at most one in spared is refused.
+const stepKm, spared = 50, 50
 
 // Decided counts the checks that have one decision and one doubt.
 type Decided struct {
@@ -143,14 +153,22 @@ type Limit struct {
 
 // A Tally adds up checks.
 type Tally struct {
-	limits  []float64
-	regions map[string]*regionTally
+	limits []float64
+	groups map[group]*groupTally
 }
 
-type regionTally struct {
+// A group with no network has all of its region's checks.
+type group struct {
+	region  string
+	network api.Network
+}
+
+type groupTally struct {
 	Region
 	// firstTaken counts, for each limit, the checks that it takes and no lower one does. The last counts those that none takes.
+	// byStep is the same for each multiple of stepKm, without those.
 	firstTaken []Counts
+	byStep     [api.MaxNearKm/stepKm + 1]Counts
 }
 
 // NewTally returns a tally of the usual limits, and of nearKm too if that is set.
@@ -160,15 +178,25 @@ func NewTally(nearKm *float64) *Tally {
 		limits = append(limits, *nearKm)
 		slices.Sort(limits)
 	}
-	return &Tally{slices.Compact(limits), map[string]*regionTally{}}
+	return &Tally{slices.Compact(limits), map[group]*groupTally{}}
 }
 
 // Add counts one check.
 func (t *Tally) Add(c *Check) {
-	r := t.regions[c.Region]
+	t.addTo(group{region: c.Region}, c)
+	if c.Network != "" {
+		t.addTo(group{c.Region, c.Network}, c)
+	}
+}
+
+func (t *Tally) addTo(g group, c *Check) {
+	r := t.groups[g]
 	if r == nil {
-		r = &regionTally{Region{Region: c.Region}, make([]Counts, len(t.limits)+1)}
-		t.regions[c.Region] = r
+		r = &groupTally{Region: Region{Region: g.region, Network: g.network}, firstTaken: make([]Counts, len(t.limits)+1)}
+		t.groups[g] = r
+	}
+	if c.LeastKm <= api.MaxNearKm {
+		r.byStep[int(math.Ceil(c.LeastKm/stepKm))].add(c.Reference)
 	}
 	r.add(c.Reference)
 	limit, _ := slices.BinarySearch(t.limits, c.LeastKm)
@@ -192,26 +220,57 @@ func (t *Tally) Add(c *Check) {
 
 // Regions returns the comparison so far for each region, in the order of their names.
 func (t *Tally) Regions() (regions []*Region) {
-	for _, tallied := range t.regions {
-		r := tallied.Region
-		r.Decisions = slices.SortedFunc(slices.Values(r.Decisions), func(a, b Decided) int {
-			return cmp.Or(cmp.Compare(a.Decision, b.Decision), b.Checks-a.Checks, cmp.Compare(a.Doubt, b.Doubt))
-		})
-		decided := map[api.Decision]int{}
-		for _, d := range r.Decisions {
-			decided[d.Decision] += d.Checks
-		}
-		r.Confirmed, r.Near = share(decided[api.DecisionConfirmed], r.Checks), share(decided[api.DecisionNear], r.Checks)
-		r.Neither = share(decided[api.DecisionNeither], r.Checks)
-		refused, taken := r.Passed, 0
-		for i, km := range t.limits {
-			refused, taken = refused-tallied.firstTaken[i].Passed, taken+tallied.firstTaken[i].Failed
-			r.Limits = append(r.Limits, Limit{km, refused, share(refused, r.Passed), taken, share(taken, r.Failed)})
-		}
-		regions = append(regions, &r)
+	byName := func(a, b group) int {
+		return cmp.Or(cmp.Compare(a.region, b.region), cmp.Compare(a.network, b.network))
 	}
-	slices.SortFunc(regions, func(a, b *Region) int { return cmp.Compare(a.Region, b.Region) })
+	for _, g := range slices.SortedFunc(maps.Keys(t.groups), byName) {
+		r := t.groups[g].sum(t.limits)
+		if g.network == "" {
+			regions = append(regions, r)
+			continue
+		}
+		whole := regions[len(regions)-1]
+		whole.Networks = append(whole.Networks, r)
+	}
 	return regions
+}
+
+func (g *groupTally) sum(limits []float64) *Region {
+	r := g.Region
+	r.Decisions = slices.SortedFunc(slices.Values(r.Decisions), func(a, b Decided) int {
+		return cmp.Or(cmp.Compare(a.Decision, b.Decision), b.Checks-a.Checks, cmp.Compare(a.Doubt, b.Doubt))
+	})
+	decided := map[api.Decision]int{}
+	for _, d := range r.Decisions {
+		decided[d.Decision] += d.Checks
+	}
+	r.Confirmed, r.Near = share(decided[api.DecisionConfirmed], r.Checks), share(decided[api.DecisionNear], r.Checks)
+	r.Neither = share(decided[api.DecisionNeither], r.Checks)
+	limit := Limit{PassesRefused: r.Passed}
+	for i, km := range limits {
+		limit = g.raise(limit, km, g.firstTaken[i])
+		r.Limits = append(r.Limits, limit)
+	}
+	r.Suggested = g.suggest(limit.PassesRefused)
+	return &r
+}
+
+// raise returns a limit that takes some more checks than a lower one.
+func (g *groupTally) raise(lower Limit, km float64, more Counts) Limit {
+	refused, taken := lower.PassesRefused-more.Passed, lower.FailsTaken+more.Failed
+	return Limit{km, refused, share(refused, g.Passed), taken, share(taken, g.Failed)}
+}
+
+// suggest is given how many passes are refused whatever the limit.
+func (g *groupTally) suggest(always int) *Limit {
+	if g.Passed-always < spared {
+		return nil
+	}
+	limit := Limit{PassesRefused: g.Passed}
+	for step := 0; step == 0 || limit.PassesRefused-always > g.Passed/spared; step++ {
+		limit = g.raise(limit, float64(step*stepKm), g.byStep[step])
+	}
+	return &limit
 }
 
 func share(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }

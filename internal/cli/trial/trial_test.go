@@ -122,3 +122,20 @@ func TestAReportListsAFewDisagreementsAndCountsAll(t *testing.T) {
 	assert.NotContains(t, words, "<none>")
 	assert.Contains(t, drawtest.Read(t, new(trial.Report).Picture()).Words(), "No ask in this period had a reference.")
 }
+
+func TestEachKindOfNetworkGetsALimitOfItsOwn(t *testing.T) {
+	tally := trial.NewTally(nil)
+	add := func(network api.Network, reference api.Reference, km float64) {
+		tally.Add(&trial.Check{Region: "US-CO", Network: network, Decision: api.DecisionNear, Reference: reference, LeastKm: km})
+	}
+	for i := range 100 {
+		add(api.NetworkCable, api.ReferencePass, 1010+10*float64(i))
+		add(api.NetworkMobile, api.ReferencePass, 2050+50*float64(i))
+		add(api.NetworkCable, api.ReferenceFail, 1810+10*float64(i))
+	}
+	add(api.NetworkCable, api.ReferencePass, math.Inf(1))
+	add(api.NetworkSatellite, api.ReferencePass, 4000)
+	var text strings.Builder
+	(&trial.Report{Regions: tally.Regions()}).Write(&text)
+	assert.Contains(t, text.String(), "  all\t302\t6800\t2.5%\t100.0%\n  cable\t201\t2000\t1.0%\t20.0%\n  mobile\t100\t6900\t2.0%\t0.0%\n  satellite\t1\t-\ttoo few passes")
+}

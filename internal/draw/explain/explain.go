@@ -25,10 +25,10 @@ type Case struct {
 	Listings []api.Listing
 }
 
-// Why gives the verdict's reason, with the names of the verifiers that it is about.
+// Why gives the verdict's doubts, or else its reason with the names of the verifiers that it is about.
 func (c *Case) Why() string {
-	text := c.Verdict.Reason.Sentence()
-	if c.Verdict.Reason != api.ReasonRestsOnOneVerifier {
+	text := c.Verdict.Why()
+	if c.Verdict.Reason != api.ReasonRestsOnOneVerifier || c.Verdict.Decision != "" {
 		return text
 	}
 	var discs []geo.Circle

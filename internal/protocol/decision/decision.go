@@ -82,34 +82,50 @@ func ClearOfZones(f *api.Finding, byDevice bool) bool {
 // Of decides by what was measured, and ignores any decision that f already has. The device may be nil.
 // The doubt is the cause of api.DecisionNeither. With api.DecisionConfirmed it is one that does not stop a CONFIRMED.
 func Of(f *api.Finding, limits Limits, device *api.StatedDevice) (api.Decision, api.Doubt) {
-	switch atAddress := AtAddress(f, limits.Addresses); {
-	case f.Reason == api.ReasonAddressMismatch, !atAddress && len(f.Addresses) > 0:
-		return api.DecisionNeither, api.DoubtOtherAddress
-	case f.Outcome == api.Confirmed && atAddress:
-		if doubt := ConfirmedDoubt(f, device, limits.ConfirmedDespite...); doubt != "" {
-			return limits.exclude(f, api.DecisionNeither, doubt)
-		}
-		return limits.exclude(f, api.DecisionConfirmed, DoubtOf(f, device))
-	case !atAddress, math.IsInf(BoundKm(f), 1):
-		return api.DecisionNeither, api.DoubtUnmeasured
-	case BoundKm(f) > limits.NearKm:
-		return api.DecisionNeither, api.DoubtTooFar
+	doubts := Doubts(f, limits, device)
+	first := cmp.Or(doubts...)
+	switch {
+	case f.Outcome != api.Confirmed && first == "":
+		return api.DecisionNear, ""
+	case f.Outcome != api.Confirmed, first == api.DoubtOtherAddress, first == api.DoubtUnmeasured, first == api.DoubtInZone:
+		return api.DecisionNeither, first
 	}
-	if doubt := DoubtOf(f, device); doubt != "" {
-		return limits.exclude(f, api.DecisionNeither, doubt)
+	if against := ConfirmedDoubt(f, device, limits.ConfirmedDespite...); against != "" {
+		return api.DecisionNeither, against
 	}
-	return limits.exclude(f, api.DecisionNear, "")
+	if slices.Contains(doubts, api.DoubtZonesUnproven) {
+		return api.DecisionNeither, first
+	}
+	return api.DecisionConfirmed, first
 }
 
-// exclude applies the zones to what would be decided without them.
-func (l Limits) exclude(f *api.Finding, without api.Decision, doubt api.Doubt) (api.Decision, api.Doubt) {
-	switch {
-	case ClearOfZones(f, l.ZonesByDevice):
-		return without, doubt
-	case f.Zones.Status == api.ZonesInside:
-		return api.DecisionNeither, api.DoubtInZone
+// Doubts returns all that hold, in their order. The device may be nil. One that is only the result of another is left
+// out: a verdict that has no place for the key contradicts no device.
+func Doubts(f *api.Finding, limits Limits, d *api.StatedDevice) (doubts []api.Doubt) {
+	note := func(doubt api.Doubt, holds bool) {
+		if holds {
+			doubts = append(doubts, doubt)
+		}
 	}
-	return api.DecisionNeither, cmp.Or(doubt, api.DoubtZonesUnproven)
+	atAddress, mismatch := AtAddress(f, limits.Addresses), f.Reason == api.ReasonAddressMismatch
+	confirmed, boundKm := f.Outcome == api.Confirmed, BoundKm(f)
+	unbounded := !confirmed && math.IsInf(boundKm, 1)
+	inZone := f.Zones != nil && f.Zones.Status == api.ZonesInside
+	inside := d != nil && d.KmInside > 0
+
+	note(api.DoubtOtherAddress, mismatch || !atAddress && len(f.Addresses) > 0)
+	note(api.DoubtUnmeasured, !mismatch && (unbounded || !atAddress && len(f.Addresses) == 0))
+	note(api.DoubtTooFar, !confirmed && !unbounded && boundKm > limits.NearKm)
+	note(api.DoubtInZone, inZone)
+	note(api.DoubtImpossibleTravel, f.Travel != nil && f.Travel.Impossible)
+	note(api.DoubtDeviceFlagged, f.Device != nil && len(f.Device.Flags) > 0)
+	note(api.DoubtDeviceStale, isStale(f.Device))
+	note(api.DoubtNoDevice, d == nil)
+	note(api.DoubtDeviceOutside, d != nil && !inside)
+	note(api.DoubtDeviceVague, inside && d.KmInside < d.AccuracyKm)
+	note(api.DoubtDeviceContradicted, inside && (f.Within != nil || !unbounded) && isContradicted(f, d))
+	note(api.DoubtZonesUnproven, !inZone && !ClearOfZones(f, limits.ZonesByDevice))
+	return doubts
 }
 
 // StatedDoubt returns any doubt that comes from the ask's previous verdict, or from its device's flags or date.

@@ -138,18 +138,23 @@ func TravelOf(from *api.Origin, to *api.Finding, issuedAt int64) *api.Travel {
 	}
 	before, now := placesOf(from), [2]place{{to.Within, issuedAt, 0}, devicePlace(to, issuedAt)}
 	travel := &api.Travel{From: *from, Seconds: secondsBetween(before[0], now[0])}
+	var waitSeconds int64
 	for _, was := range before {
 		for _, is := range now {
 			if was.Circle == nil || is.Circle == nil {
 				continue
 			}
 			km, seconds := math.Floor(kmApart(was.Circle, is.Circle)-was.RadiusKm-is.RadiusKm), secondsBetween(was, is)
+			waitSeconds = max(waitSeconds, int64(math.Ceil(km*secondsPerHour/api.TravelKmh))-seconds)
 			if km*float64(travel.Seconds) > travel.Km*float64(seconds) {
 				travel.Km, travel.Seconds = km, seconds
 			}
 		}
 	}
 	travel.Impossible = travel.Km > reachKm(travel.Seconds)
+	if travel.Impossible && to.Rule >= api.DiscsRule {
+		travel.ClearsAt = issuedAt + waitSeconds
+	}
 	return travel
 }
 

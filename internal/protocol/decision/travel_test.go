@@ -212,3 +212,19 @@ func (s step) withoutDevice() step {
 	s.Device = nil
 	return s
 }
+
+func TestTravelSaysWhenItClears(t *testing.T) {
+	later := func(at int64) step {
+		s := says(at, denver, 50)
+		s.Rule = api.DiscsRule
+		return s
+	}
+	first, second := says(0, newark, 5), later(60)
+	travel := decision.TravelOf(decision.OriginOf(&api.Claims{Finding: first.Finding}, 60), &second.Finding, 60)
+	assert.InDelta(t, 7800, travel.ClearsAt, 100)
+	assert.Equal(t, []api.Doubt{"", api.DoubtImpossibleTravel, api.DoubtImpossibleTravel}, doubtsOf(first, second, later(travel.ClearsAt-1)))
+	assert.Equal(t, []api.Doubt{"", api.DoubtImpossibleTravel, ""}, doubtsOf(first, second, later(travel.ClearsAt)))
+
+	second.Rule = api.DatedRule
+	assert.Zero(t, decision.TravelOf(&travel.From, &second.Finding, 60).ClearsAt, "an earlier rule's token stays as it was")
+}

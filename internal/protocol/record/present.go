@@ -57,7 +57,11 @@ func (rec *Record) Finding() api.Finding {
 	f.NearKm, f.Reference = terms.NearKm, terms.Reference
 	if terms.HasExtras() {
 		f.Trigger, f.Recheck, f.Zones = terms.Trigger, terms.Recheck, rec.zones()
+		f.Network = terms.Link.Network
 		f.LifeSeconds = new(decision.LifeSeconds(&f, int64(terms.FreshSeconds)))
+	}
+	if terms.NearKm != nil && (terms.ByDiscs || terms.HasLink()) { // Any other's token stays as it was first signed.
+		f.Doubts = decision.Doubts(&f, rec.Limits(*terms.NearKm), f.Device)
 	}
 	return f
 }

@@ -31,7 +31,7 @@ type listed struct {
 }
 
 func listedOf(saved ledger.Saved, rec *record.Record, v *api.Verdict) listed {
-	return listed{v.Finding, v.Subject, rec.Challenge.Context, v.SavedAt, max(0, saved.TimeMs-rec.Challenge.IssuedMs), v.Reason.Sentence(), false}
+	return listed{v.Finding, v.Subject, rec.Challenge.Context, v.SavedAt, max(0, saved.TimeMs-rec.Challenge.IssuedMs), v.Why(), false}
 }
 
 func listedRedacted(v *api.Verdict) listed {

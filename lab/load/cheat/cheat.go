@@ -1,5 +1,5 @@
-// Package cheat plays provers that are outside the region that they claim. Each has the best link that there can be,
-// takes no time to sign, and knows where every verifier is. None sees a packet before the link delivers it.
+// Package cheat plays provers that are outside the region that they claim. All but the tunnels have the best link that there
+// can be. Each takes no time to sign, and knows where every verifier is. None sees a packet before the link delivers it.
 package cheat
 
 import (
@@ -29,6 +29,8 @@ type Cheater struct {
 	Slow               float64
 	// Stolen has the reports of another challenge, honestly measured at the disguise.
 	Stolen [][]byte
+	// Own is the link of a cheater that uses a tunnel.
+	Own link.Path
 }
 
 // Attempt is what a cheater has to show for one challenge.
@@ -53,15 +55,17 @@ type game struct {
 }
 
 var kinds = map[string]func(*game, context.Context) error{
-	"outside":  (*game).outside,
-	"delay":    (*game).delay,
-	"relay":    (*game).relay,
-	"guess":    (*game).guess,
-	Replay:     (*game).replay,
-	"withhold": (*game).withhold,
-	"forge":    (*game).forge,
-	Copies:     (*game).copies,
-	MovedData:  (*game).movedData,
+	"outside":   (*game).outside,
+	"delay":     (*game).delay,
+	"relay":     (*game).relay,
+	"guess":     (*game).guess,
+	Replay:      (*game).replay,
+	"withhold":  (*game).withhold,
+	"forge":     (*game).forge,
+	Copies:      (*game).copies,
+	MovedData:   (*game).movedData,
+	VPN:         (*game).tunnel,
+	Residential: (*game).tunnel,
 }
 
 // New returns a cheater of one of scenario.CheaterKinds, with the disguise that suits it best.
@@ -72,7 +76,7 @@ func New(kind, regionID string, position geo.Point, fleet *link.Fleet, slow floa
 		return nil, err
 	case kinds[kind] == nil:
 		return nil, fmt.Errorf("no cheater is called %q", kind)
-	case kind == "relay":
+	case kind == "relay", IsTunnel(kind):
 		c.Disguise = proxySite(r, position, fleet)
 	default:
 		c.Disguise = Disguise(r, position)
@@ -90,6 +94,8 @@ func (c *Cheater) Path() link.Path {
 	path := link.Path{Map: world.BestMap(), Position: c.Position, Slow: c.Slow}
 	if c.Kind == MovedData {
 		path.Position = c.Disguise
+	} else if IsTunnel(c.Kind) {
+		path.Map, path.Seed = c.Own.Map, c.Own.Seed
 	}
 	return path
 }

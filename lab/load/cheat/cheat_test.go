@@ -23,6 +23,9 @@ import (
 
 var cheyenne = geo.Point{Lat: 41.14, Lon: -104.82}
 
+// The access delay of a cheater that uses a tunnel, and the same as the link injects it.
+const lineMs, lineUs = 0.5, 500 * linktest.Slow
+
 // outcome is one attack, and what it came to.
 type outcome struct {
 	cheat.Attempt
@@ -39,6 +42,8 @@ func attack(t *testing.T, cluster *linktest.Cluster, network *link.Network, kind
 	require.NoError(t, err)
 	cheater, err := cheat.New(kind, linktest.Region, cheyenne, cluster.Fleet, linktest.Slow)
 	require.NoError(t, err)
+	cheater.Own.Map = world.BestMap()
+	cheater.Own.Map.AccessMs = [2]float64{lineMs, lineMs}
 	o := outcome{hint: cheater.Disguise}
 	require.True(t, colorado.Contains(o.hint))
 	cluster.Undisturbed(func() {
@@ -91,9 +96,11 @@ func TestEachKindMakesItsAttackAndNoneIsConfirmed(t *testing.T) {
 	}
 	direct := injects(func(_ outcome, v geo.Point) float64 { return fibreUs(v, cheyenne) })
 	marks := map[string]func(*testing.T, outcome){
-		"outside": direct,
-		"guess":   direct,
-		"delay":   injects(func(o outcome, v geo.Point) float64 { return max(fibreUs(v, cheyenne), fibreUs(v, o.hint)) }),
+		"outside":     direct,
+		"guess":       direct,
+		"vpn":         injects(func(o outcome, v geo.Point) float64 { return fibreUs(v, o.hint, cheyenne) + lineUs }),
+		"residential": injects(func(o outcome, v geo.Point) float64 { return fibreUs(v, o.hint, cheyenne) + 3*lineUs }),
+		"delay":       injects(func(o outcome, v geo.Point) float64 { return max(fibreUs(v, cheyenne), fibreUs(v, o.hint)) }),
 		"relay": func(t *testing.T, o outcome) {
 			t.Helper()
 			assert.Equal(t, cluster.Fleet.Find("den-1").Position, o.hint)

@@ -14,6 +14,8 @@ const (
 	nearestKm  = 0.01
 	nearKm     = 50
 	farthestKm = 5000
+	// A tunnel from farther away is easy to see.
+	farthestTunnelKm = 1500
 )
 
 // Border draws positions outside one region. It is safe for concurrent use.
@@ -38,9 +40,15 @@ func NewBorder(r *region.Region) *Border {
 
 // Draw returns a cheater's position: half are 10 m to 50 km beyond the border (log-uniform), and half up to 5,000 km.
 func (b *Border) Draw(rng *rand.Rand) geo.Point {
-	near := rng.IntN(2) == 0
+	return b.draw(rng, rng.IntN(2) == 0, farthestKm)
+}
+
+// DrawTunnel returns the position of one that uses a tunnel, up to 1,500 km beyond the border.
+func (b *Border) DrawTunnel(rng *rand.Rand) geo.Point { return b.draw(rng, false, farthestTunnelKm) }
+
+func (b *Border) draw(rng *rand.Rand, near bool, mostKm float64) geo.Point {
 	for {
-		km := nearestKm + rng.Float64()*(farthestKm-nearestKm)
+		km := nearestKm + rng.Float64()*(mostKm-nearestKm)
 		if near {
 			km = nearestKm * math.Pow(nearKm/nearestKm, rng.Float64())
 		}

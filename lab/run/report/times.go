@@ -49,13 +49,18 @@ func (t *times) spread() Spread {
 	if t.count == 0 {
 		return Spread{}
 	}
+	at := t.quantiles()
+	return Spread{Count: t.count, Min: Ms(t.least), P50: at(500), P90: at(900), P99: at(990), P999: at(999), Max: at(1000)}
+}
+
+// quantiles needs some times.
+func (t *times) quantiles() func(perMille int) Ms {
 	bins := slices.SortedFunc(maps.Values(t.bins), func(a, b bin) int { return cmp.Compare(a.most, b.most) })
-	at := func(perMille int) Ms {
+	return func(perMille int) Ms {
 		i := 0
 		for rank := (t.count*perMille + 999) / 1000; rank > bins[i].count; i++ {
 			rank -= bins[i].count
 		}
 		return Ms(bins[i].most)
 	}
-	return Spread{Count: t.count, Min: Ms(t.least), P50: at(500), P90: at(900), P99: at(990), P999: at(999), Max: at(1000)}
 }

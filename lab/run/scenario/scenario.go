@@ -48,7 +48,7 @@ const (
 )
 
 // CheaterKinds lists the keys that Stream.Cheaters may have.
-var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "withhold", "forge", "copies", "moved_data"}
+var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "withhold", "forge", "copies", "moved_data", "vpn", "residential"}
 
 // Stream is one tenant's open-loop load.
 type Stream struct {

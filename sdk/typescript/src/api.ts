@@ -70,6 +70,10 @@ export type Doubt =
   | "other_address" | "unmeasured" | "too_far" | "in_zone" | "impossible_travel" | "device_flagged" | "device_stale"
   | "no_device" | "device_outside" | "device_vague" | "device_contradicted" | "zones_unproven";
 
+/** The kind of link behind an address, by the tenant's word. `cable` is also for DSL, and for a home of unknown kind. */
+export const networks = ["fibre", "cable", "mobile", "satellite", "business", "hosting"] as const;
+export type Network = (typeof networks)[number];
+
 /** Why a check was made. It is the tenant's word, and changes nothing else in a verdict. */
 export type Trigger = "sign_in" | "action" | "timer" | "address_change" | "movement" | "retry";
 
@@ -102,6 +106,8 @@ export interface Travel {
   km: number;
   seconds: number;
   impossible: boolean;
+  /** From when, in Unix seconds, a check that found the same places would not be impossible. */
+  clears_at?: number;
 }
 
 /** What the tenant's other location check said. It changes nothing in a verdict. */
@@ -133,6 +139,7 @@ export interface Ask {
   /** The token of the subject's last verdict. It needs `near_km`, and can only add the doubt `impossible_travel`. */
   previous?: string;
   trigger?: Trigger;
+  network?: Network;
   /** Shortens how long after the challenge's issue its verdict is fresh. */
   fresh_seconds?: number;
   /** A commitment whose data each answer must come from. A browser cannot prove one. */
@@ -233,11 +240,14 @@ export interface Finding {
   decision?: Decision;
   /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device or travel. */
   doubt?: Doubt;
-  /** These four are the ask's. */
+  /** All that hold, in their order. They come with rule 5, and with any ask that needed cluster version 4. */
+  doubts?: Doubt[];
+  /** These five are the ask's. */
   near_km?: number;
   device?: StatedDevice;
   reference?: Reference;
   trigger?: Trigger;
+  network?: Network;
   zones?: ZoneFinding;
   travel?: Travel;
   recheck?: Recheck;

@@ -1,5 +1,5 @@
 import type { Claims, Decision, Doubt, Point } from "./api.js";
-import { statedDoubts, type Want } from "./want.js";
+import { type StatedDoubt, statedDoubts, type Want } from "./want.js";
 
 /** What the subject's own location check says. All of it comes from that check, and none from the verdict. */
 export interface Device {
@@ -18,6 +18,8 @@ export interface Location {
   result: Decision;
   /** The cause of `neither`, and absent with `near`. With `confirmed` it is `no_device`, `device_vague` or one of `confirmedDespite`. */
   doubt?: Doubt;
+  /** All that hold, in their order. */
+  doubts: Doubt[];
   claims: Claims;
 }
 
@@ -49,43 +51,57 @@ export function clearOfZones({ zones }: Claims, { zonesByDevice = false }: Want)
 }
 
 export function weigh(claims: Claims, want: Want, wantedAddress: boolean, nearKm: number, device = askedDevice(claims)): Location {
-  const neither = (doubt: Doubt): Location => ({ result: "neither", doubt, claims });
-  if (claims.reason === "address_mismatch" || (!wantedAddress && claims.addresses?.length)) return neither("other_address");
-  const confirmed = claims.outcome === "CONFIRMED";
-  const bound = confirmed ? 0 : boundKm(claims, want.policy?.min_verifiers);
-  if (!wantedAddress || bound === Infinity) return neither("unmeasured");
-  if (bound > nearKm) return neither("too_far");
-  if (claims.zones?.status === "inside") return neither("in_zone");
-  const against = confirmed && confirmedDoubt(claims, want.confirmedDespite, device);
-  if (against) return neither(against);
-  const doubt = statedDoubt(claims) ?? doubtOf(claims, device);
-  if (!clearOfZones(claims, want)) return neither(doubt ?? "zones_unproven");
-  if (confirmed) return { result: "confirmed", doubt, claims };
-  return doubt ? neither(doubt) : { result: "near", claims };
+  const doubts = doubtsOf(claims, want, wantedAddress, nearKm, device);
+  const [first] = doubts;
+  const answer = (result: Decision, doubt?: Doubt): Location => ({ result, ...(doubt && { doubt }), doubts, claims });
+  if (claims.outcome !== "CONFIRMED") return answer(first ? "neither" : "near", first);
+  if (first === "other_address" || first === "unmeasured" || first === "in_zone") return answer("neither", first);
+  const against = confirmedDoubt(claims, want.confirmedDespite, device);
+  return answer(against || doubts.includes("zones_unproven") ? "neither" : "confirmed", against ?? first);
 }
 
-/** A doubt from the ask's previous verdict, or its device's flags or date. It stands even if the gate is given another device. */
-export function statedDoubt({ travel, device }: Claims, except: Doubt[] = []): Doubt | undefined {
-  const holds = {
-    impossible_travel: travel?.impossible,
+/** It leaves out a doubt that is only the result of another: a verdict that has no place for the key contradicts no device. */
+function doubtsOf(claims: Claims, want: Want, wantedAddress: boolean, nearKm: number, device?: Device): Doubt[] {
+  const mismatch = claims.reason === "address_mismatch";
+  const seen = Boolean(claims.addresses?.length);
+  const bound = claims.outcome === "CONFIRMED" ? 0 : boundKm(claims, want.policy?.min_verifiers);
+  const inZone = claims.zones?.status === "inside";
+  const inside = device && device.kmInside > 0;
+  const holds: Record<Doubt, unknown> = {
+    other_address: mismatch || (!wantedAddress && seen),
+    unmeasured: !mismatch && (bound === Infinity || (!wantedAddress && !seen)),
+    too_far: bound > nearKm && bound !== Infinity,
+    in_zone: inZone,
+    ...stated(claims),
+    no_device: !device,
+    device_outside: device && !inside,
+    device_vague: inside && device.kmInside < device.accuracyKm,
+    device_contradicted: inside && (claims.within ?? bound !== Infinity) && contradiction(claims, device),
+    zones_unproven: !inZone && !clearOfZones(claims, want),
+  };
+  return (Object.keys(holds) as Doubt[]).filter((doubt) => holds[doubt]);
+}
+
+function stated({ travel, device }: Claims): Record<StatedDoubt, boolean> {
+  return {
+    impossible_travel: Boolean(travel?.impossible),
     device_flagged: Boolean(device?.flags?.length),
     device_stale: Math.abs(device?.age_seconds ?? 0) > maxDeviceAgeSeconds,
   };
+}
+
+/** A doubt from the ask's previous verdict, or its device's flags or date. It stands even if the gate is given another device. */
+export function statedDoubt(claims: Claims, except: Doubt[] = []): Doubt | undefined {
+  const holds = stated(claims);
   return statedDoubts.find((doubt) => holds[doubt] && !except.includes(doubt));
 }
 
 /** The first doubt that stops a CONFIRMED. It goes by the facts, so that no doubt hides another. */
 export function confirmedDoubt(claims: Claims, except: Doubt[] = [], device = askedDevice(claims)): Doubt | undefined {
-  const stated = statedDoubt(claims, except);
-  if (stated || !device) return stated;
+  const asked = statedDoubt(claims, except);
+  if (asked || !device) return asked;
   const doubt = device.kmInside <= 0 ? "device_outside" : contradiction(claims, device);
   return doubt && !except.includes(doubt) ? doubt : undefined;
-}
-
-function doubtOf(claims: Claims, device?: Device): Doubt | undefined {
-  if (!device) return "no_device";
-  if (device.kmInside <= 0) return "device_outside";
-  return device.kmInside < device.accuracyKm ? "device_vague" : contradiction(claims, device);
 }
 
 /** It holds for any device once the discs have excluded the ask's: a gate has no discs to test another against. */

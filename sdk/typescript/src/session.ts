@@ -1,6 +1,6 @@
 import { decodeJwt } from "jose";
 
-import type { Ask, Claims, Trigger, Verdict } from "./api.js";
+import { type Ask, type Claims, type Network, networks, type Trigger, type Verdict } from "./api.js";
 import type { Cancellation } from "./cancellation.js";
 import { challengeLifeMs, ProblemError } from "./client.js";
 import { type CallOptions, within } from "./deadline.js";
@@ -28,6 +28,10 @@ export interface SessionConfig {
    */
   wants: KeyedWant[];
   nearKm: number;
+  /** Says what kind of network an address is on, if that is known. Each ask names it. */
+  networkOf?: (address: string) => Network | undefined | Promise<Network | undefined>;
+  /** Lowers `nearKm` for some kinds of network. It needs `networkOf`. */
+  nearKmOn?: Partial<Record<Network, number>>;
   /** Adds the device's present position to the ask and makes one check. The signal aborts when the session gives it up. */
   check: (ask: Ask, signal: AbortSignal) => Promise<Verdict>;
   /**
@@ -54,6 +58,7 @@ type Result = { address: string; news: number } & (Obtained | { error: unknown }
 interface Obtained {
   token: string;
   want: Want;
+  nearKm: number;
   found: Location;
 }
 
@@ -85,6 +90,7 @@ export class Session {
   constructor(config: SessionConfig) {
     const [first] = config.wants;
     if (!first?.subjectKey) throw new GateError("bad_want", "a session needs a want with a subjectKey");
+    checkLimits(config);
     this.#config = config;
     this.#first = first;
     this.#previous = storeOf(config.previous);
@@ -190,16 +196,18 @@ export class Session {
     if (previous === replaced) {
       throw new Error("the store of previous verdicts refused to swap the token that it still loads: it lags, or lacks the subject's row");
     }
-    const { token, region } = await this.#obtain(this.#ask(address, trigger, previous), left.toSignal());
+    const ask = await this.#ask(address, trigger, previous);
+    const nearKm = ask.near_km;
+    const { token, region } = await this.#obtain(ask, left.toSignal());
     left.throwIfAborted();
     const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address };
-    const found = await this.#weigh({ token, want }).catch(async (error: unknown) => {
+    const found = await this.#weigh({ token, want, nearKm }).catch(async (error: unknown) => {
       // At the border a true verdict has no life at all.
       if (error instanceof GateError && error.code === "stale") await this.#remember(token, previous);
       throw error;
     });
     const stored = await this.#remember(token, previous);
-    return stored || found.result === "neither" ? { token, want, found } : this.#obtainNext(address, trigger, left, previous);
+    return stored || found.result === "neither" ? { token, want, nearKm, found } : this.#obtainNext(address, trigger, left, previous);
   }
 
   /** Makes the check, and repeats it without a previous verdict whose signing key has been revoked. */
@@ -231,11 +239,12 @@ export class Session {
 
   async #weigh(result: Omit<Obtained, "found"> | { error: unknown }): Promise<Location> {
     if ("error" in result) throw result.error;
-    return this.#config.gate.locate(result.token, result.want, this.#config.nearKm);
+    return this.#config.gate.locate(result.token, result.want, result.nearKm);
   }
 
-  #ask(address: string, trigger: Trigger, previous: string): Ask {
-    const { wants, nearKm } = this.#config;
+  async #ask(address: string, trigger: Trigger, previous: string): Promise<Ask & { near_km: number }> {
+    const { wants, nearKm, networkOf, nearKmOn } = this.#config;
+    const network = await networkOf?.(address);
     const { region, subject, subjectKey, context, policy, zonesByDevice } = this.#first;
     return {
       ...(wants.length === 1 ? { region } : { regions: wants.map((want) => want.region) }),
@@ -245,10 +254,20 @@ export class Session {
       policy,
       zones_by_device: zonesByDevice,
       expect_address: address,
-      near_km: nearKm,
+      near_km: (network && nearKmOn?.[network]) ?? nearKm,
+      ...(network && { network }),
       trigger,
       previous: previous === "" ? undefined : previous,
     };
+  }
+}
+
+function checkLimits({ nearKm, networkOf, nearKmOn = {} }: SessionConfig): void {
+  for (const [name, km] of Object.entries(nearKmOn)) {
+    if (!networkOf) throw new GateError("bad_want", "nearKmOn needs networkOf");
+    if (!(networks.some((network) => network === name) && Number.isFinite(km) && km >= 0 && km <= nearKm)) {
+      throw new GateError("bad_want", `nearKmOn takes ${networks.join(", ")}, each with a distance of at most nearKm`);
+    }
   }
 }
 

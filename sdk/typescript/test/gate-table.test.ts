@@ -17,6 +17,7 @@ interface Case {
   nearKm: number;
   device: Device | null;
   gives: string[];
+  doubts?: string[];
 }
 
 const { usual, cases } = JSON.parse(readFileSync(inRepository("api/gate-cases.json"), "utf8")) as { usual: Case; cases: Case[] };
@@ -37,5 +38,6 @@ test("the gate gives the table's answers", async () => {
       gate.locate(token, want, nearKm, device ?? undefined).then(({ result, doubt = "" }) => `${result} ${doubt}`.trim()),
     ].map((answer) => answer.catch((error: unknown) => (error as GateError).code));
     assert.deepEqual(await Promise.all(answers), one.gives, JSON.stringify(one));
+    if (one.doubts) assert.deepEqual((await gate.locate(token, want, nearKm, device ?? undefined)).doubts, one.doubts, one.name);
   }
 });

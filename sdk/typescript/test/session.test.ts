@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
-import { type Ask, Gate, ProblemError, Session, type Verdict } from "@regioncheck/sdk";
+import { type Ask, Gate, ProblemError, Session, type SessionConfig, type Verdict } from "@regioncheck/sdk";
 import { exportJWK, generateKeyPair, SignJWT } from "jose";
 
 const { publicKey, privateKey } = await generateKeyPair("EdDSA");
@@ -10,7 +10,7 @@ const [home, other] = ["192.0.2.1", "192.0.2.2"];
 const problem = (status: number, code: string) => new ProblemError({ title: "", status, code, detail: "", retry_after_ms: 10_000 });
 
 /** A bettor who has signed in, on a clock that only `wait` moves. */
-async function signIn(t: TestContext) {
+async function signIn(t: TestContext, config: Partial<SessionConfig> = {}) {
   t.mock.timers.enable({ apis: ["Date", "setTimeout"], now: 1.8e12 });
   let signing = 0;
   const counted = <T>(work: Promise<T>) => (signing++, work.finally(() => signing--));
@@ -20,10 +20,10 @@ async function signIn(t: TestContext) {
 
   const asks: (Ask & { at: number })[] = [];
   const verdicts: Verdict[] = [];
-  const verdict = async (outcome: string) => {
+  const verdict = async (outcome: string, more = {}) => {
     const iat = Math.floor(Date.now() / 1000);
     const about = { iss: "regioncheck", tenant: "northline", sub: "ann", subject_key: "key", context: "", region: "US-CO" };
-    const claims = { ...about, seq: asks.length, iat, exp: iat + 300, outcome, speed: 205, addresses: [home], policy: { anchor: true, survive_liar: true } };
+    const claims = { ...about, ...more, seq: asks.length, iat, exp: iat + 300, outcome, speed: 205, addresses: [home], policy: { anchor: true, survive_liar: true } };
     const token = await counted(new SignJWT(claims).setProtectedHeader({ alg: "EdDSA", typ: "JWT", kid: "own" }).sign(privateKey));
     const made = { token, region: "US-CO" } as Verdict;
     verdicts.push(made);
@@ -31,7 +31,7 @@ async function signIn(t: TestContext) {
   };
   const service: { answer: (ask: Ask) => Promise<Verdict> } = { answer: () => verdict("CONFIRMED") };
   const wants = ["US-NJ", "US-CO"].map((region) => ({ tenant: "northline", subject: "ann", subjectKey: "key", context: "", region }));
-  const session = new Session({ gate, wants, nearKm: 500, previous: "none", check: (ask) => (asks.push({ ...ask, at: Date.now() }), service.answer(ask)) });
+  const session = new Session({ gate, wants, nearKm: 500, previous: "none", ...config, check: (ask) => (asks.push({ ...ask, at: Date.now() }), service.answer(ask)) });
   const bet = async (address = home) => {
     const before = asks.length;
     return session.locate(address).then(({ result }) => result + (asks.length > before ? " after a check" : ""), String);
@@ -68,6 +68,16 @@ test("a session checks once when the address changes", async (t) => {
   assert.deepEqual(await Promise.all([bet(other), bet(other)]), ["neither after a check", "neither after a check"]);
   assert.deepEqual(asks.map(({ trigger, expect_address }) => [trigger, expect_address]), [["sign_in", home], ["address_change", other]]);
   assert.equal(await bet(), "confirmed after a check");
+});
+
+test("each kind of network is held to its limit", async (t) => {
+  const { session, service, asks, verdict } = await signIn(t, { networkOf: (address) => (address === home ? "cable" : undefined), nearKmOn: { cable: 0 } });
+  service.answer = () => verdict("INCONCLUSIVE", { rule: 3, counted: 5, max_km_outside: 400 });
+  assert.deepEqual((await session.recheck(home, "movement")).doubts, ["too_far", "no_device"]);
+  assert.deepEqual((await session.locate(other)).doubts, ["other_address", "no_device"]);
+  assert.deepEqual(asks.slice(1).map(({ network, near_km }) => [network, near_km]), [["cable", 0], [undefined, 500]]);
+  t.mock.timers.reset();
+  await assert.rejects(signIn(t, { networkOf: () => "cable", nearKmOn: { cable: 501 } }), { code: "bad_want" });
 });
 
 type Bettor = Awaited<ReturnType<typeof signIn>>;

@@ -55,6 +55,10 @@ public final class Ask {
     return set("trigger", trigger);
   }
 
+  public Ask network(String kind) {
+    return set("network", kind);
+  }
+
   /** Sets any member by its name in the API. Null is refused, since it would turn a check off. */
   public Ask set(String name, Object value) {
     members.add(name, Json.GSON.toJsonTree(Objects.requireNonNull(value, name)));

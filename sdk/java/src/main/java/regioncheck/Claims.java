@@ -9,7 +9,7 @@ public record Claims(
     String iss, String tenant, String sub, String subjectKey, String context, String challenge, long seq,
     String region, String regionHash, String data, Policy policy, int rule, double speed, int counted,
     String outcome, String reason, Circle within, Double maxKmOutside, Double minKmInside, List<String> addresses,
-    StatedDevice device, Zones zones, Travel travel, Trigger trigger, long iat, long exp, Long lifeSeconds) {
+    StatedDevice device, Zones zones, Travel travel, Trigger trigger, String network, long iat, long exp, Long lifeSeconds) {
 
   /** Everywhere within a radius of a centre. */
   public record Circle(Point centre, double radiusKm) {}
@@ -24,8 +24,8 @@ public record Claims(
   /** What is known of the subject and the region's exclusion zones. */
   public record Zones(String hash, String status, String name, double kmClear) {}
 
-  /** The least distance from the previous verdict, and the most time since. */
-  public record Travel(double km, long seconds, boolean impossible) {}
+  /** The least distance from the previous verdict, the most time since, and the Unix second at which that stops being impossible. */
+  public record Travel(double km, long seconds, boolean impossible, Long clearsAt) {}
 
   public Claims {
     addresses = Json.orEmpty(addresses);

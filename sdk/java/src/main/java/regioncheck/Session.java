@@ -44,7 +44,7 @@ public final class Session implements AutoCloseable {
     Location run() throws GateException, IOException, InterruptedException;
   }
 
-  private record Obtained(String token, Want want, Location found) {}
+  private record Obtained(String token, Want want, double nearKm, Location found) {}
 
   /** What a check ended with: a verdict, or else a failure. Its news is the session's count when it began. */
   private record Result(String address, long news, Obtained verdict, Exception failure) {
@@ -58,7 +58,7 @@ public final class Session implements AutoCloseable {
 
   private final Gate gate;
   private final List<Want> wants;
-  private final double nearKm;
+  private final Limits limits;
   private final Check check;
   private final ScheduledExecutorService timers;
   private final PreviousStore store;
@@ -84,16 +84,21 @@ public final class Session implements AutoCloseable {
    * @param previous where all of the subject's sessions keep their newest verdict, or else {@link PreviousStore#none}.
    */
   public Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers, PreviousStore previous) {
-    this(gate, wants, nearKm, check, timers, previous, new TimeLimit(STEP_LIMIT));
+    this(gate, wants, new Limits(nearKm), check, timers, previous);
   }
 
-  Session(Gate gate, List<Want> wants, double nearKm, Check check, ScheduledExecutorService timers, PreviousStore previous, TimeLimit stepLimit) {
+  /** Makes a session that has a limit for each kind of network. */
+  public Session(Gate gate, List<Want> wants, Limits limits, Check check, ScheduledExecutorService timers, PreviousStore previous) {
+    this(gate, wants, limits, check, timers, previous, new TimeLimit(STEP_LIMIT));
+  }
+
+  Session(Gate gate, List<Want> wants, Limits limits, Check check, ScheduledExecutorService timers, PreviousStore previous, TimeLimit stepLimit) {
     if (wants.isEmpty() || !wants.stream().allMatch(Want::hasSubjectKey)) {
       throw new IllegalArgumentException("a session needs wants with a subjectKey");
     }
     this.gate = gate;
     this.wants = List.copyOf(wants);
-    this.nearKm = nearKm;
+    this.limits = limits;
     this.check = check;
     this.timers = timers;
     this.store = Objects.requireNonNull(previous);
@@ -254,7 +259,9 @@ public final class Session implements AutoCloseable {
     if (previous.equals(replaced)) {
       throw new IOException("the store of previous verdicts refused to swap the token that it still loads: it lags, or lacks the subject's row");
     }
-    Verdict verdict = ask(address, trigger, previous);
+    String network = limits.networkOf().apply(address);
+    double nearKm = limits.kmOn(network);
+    Verdict verdict = ask(address, network, trigger, previous);
     Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0)).address(address);
     Location found;
     try {
@@ -266,7 +273,7 @@ public final class Session implements AutoCloseable {
       throw e;
     }
     boolean stands = remember(verdict.token(), previous) || found.result() == Decision.NEITHER;
-    return stands ? new Obtained(verdict.token(), want, found) : obtain(address, trigger, previous);
+    return stands ? new Obtained(verdict.token(), want, nearKm, found) : obtain(address, trigger, previous);
   }
 
   /** A check whose time is up must not be made again, nor change the store. */
@@ -277,13 +284,16 @@ public final class Session implements AutoCloseable {
   }
 
   /** Makes the check, and repeats it without a previous verdict whose signing key has been revoked. */
-  private Verdict ask(String address, Trigger trigger, String previous) throws IOException, InterruptedException {
-    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList()).expectAddress(address).nearKm(nearKm).trigger(trigger);
+  private Verdict ask(String address, String network, Trigger trigger, String previous) throws IOException, InterruptedException {
+    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList()).expectAddress(address).nearKm(limits.kmOn(network)).trigger(trigger);
+    if (network != null) {
+      ask.network(network);
+    }
     try {
       return check.run(previous.isEmpty() ? ask : ask.previous(previous));
     } catch (ProblemException e) {
       if (!previous.isEmpty() && "bad_previous".equals(e.code())) {
-        return ask(address, trigger, "");
+        return ask(address, network, trigger, "");
       }
       throw e;
     }
@@ -313,7 +323,7 @@ public final class Session implements AutoCloseable {
 
   private Location weigh(Result result) throws GateException, IOException, InterruptedException {
     Obtained verdict = result.orThrow();
-    return gate.locate(verdict.token(), verdict.want(), nearKm);
+    return gate.locate(verdict.token(), verdict.want(), verdict.nearKm());
   }
 
   private Location weighIfFresh(Result result) throws InterruptedException {

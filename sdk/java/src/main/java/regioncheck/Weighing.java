@@ -1,7 +1,8 @@
 package regioncheck;
 
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 
 /** Weighs a verdict that is true, fresh and wanted, together with the subject's device. */
 final class Weighing {
@@ -11,53 +12,62 @@ final class Weighing {
 
   static Location weigh(Claims claims, Want want, double nearKm, Device given) {
     Device device = given == null ? askedDevice(claims) : given;
-    boolean confirmed = "CONFIRMED".equals(claims.outcome());
-    String decisive = decisiveDoubt(claims, want.atAddress(claims), confirmed ? 0 : want.boundKm(claims), nearKm);
-    if (decisive == null && confirmed) {
-      decisive = want.doubtAgainstConfirmed(claims, device);
+    List<String> doubts = doubtsOf(claims, want, nearKm, device);
+    String first = doubts.isEmpty() ? null : doubts.get(0);
+    if (!"CONFIRMED".equals(claims.outcome())) {
+      return new Location(first == null ? Decision.NEAR : Decision.NEITHER, first, doubts, claims);
     }
-    if (decisive != null) {
-      return new Location(Decision.NEITHER, decisive, claims);
+    if (first != null && List.of("other_address", "unmeasured", "in_zone").contains(first)) {
+      return new Location(Decision.NEITHER, first, doubts, claims);
     }
-    String doubt = statedDoubt(claims, List.of());
-    if (doubt == null) {
-      doubt = deviceDoubt(claims, device);
+    String against = want.doubtAgainstConfirmed(claims, device);
+    if (against != null) {
+      return new Location(Decision.NEITHER, against, doubts, claims);
     }
-    if (!want.clearOfZones(claims)) {
-      return new Location(Decision.NEITHER, Objects.requireNonNullElse(doubt, "zones_unproven"), claims);
-    }
-    if (confirmed) {
-      return new Location(Decision.CONFIRMED, doubt, claims);
-    }
-    return new Location(doubt == null ? Decision.NEAR : Decision.NEITHER, doubt, claims);
+    return new Location(doubts.contains("zones_unproven") ? Decision.NEITHER : Decision.CONFIRMED, first, doubts, claims);
   }
 
-  /** Returns a doubt from the address, the distance or a zone, or null. */
-  private static String decisiveDoubt(Claims claims, boolean atAddress, double boundKm, double nearKm) {
-    if ("address_mismatch".equals(claims.reason()) || !atAddress && !claims.addresses().isEmpty()) {
-      return "other_address";
+  /** It leaves out a doubt that is only the result of another: a verdict that has no place for the key contradicts no device. */
+  private static List<String> doubtsOf(Claims claims, Want want, double nearKm, Device device) {
+    double boundKm = "CONFIRMED".equals(claims.outcome()) ? 0 : want.boundKm(claims);
+    boolean inZone = claims.zones() != null && "inside".equals(claims.zones().status());
+    Map<String, Boolean> holds = measured(claims, want.atAddress(claims), boundKm, nearKm);
+    holds.put("in_zone", inZone);
+    holds.putAll(stated(claims));
+    holds.put("no_device", device == null);
+    if (device != null && device.kmInside() <= 0) {
+      holds.put("device_outside", true);
+    } else if (device != null) {
+      holds.put("device_vague", device.kmInside() < device.accuracyKm());
+      holds.put("device_contradicted", (claims.within() != null || Double.isFinite(boundKm)) && contradiction(claims, device) != null);
     }
-    if (!atAddress || Double.isInfinite(boundKm)) {
-      return "unmeasured";
-    }
-    if (boundKm > nearKm) {
-      return "too_far";
-    }
-    return claims.zones() != null && "inside".equals(claims.zones().status()) ? "in_zone" : null;
+    holds.put("zones_unproven", !inZone && !want.clearOfZones(claims));
+    return holds.keySet().stream().filter(holds::get).toList();
+  }
+
+  private static Map<String, Boolean> measured(Claims claims, boolean atAddress, double boundKm, double nearKm) {
+    boolean mismatch = "address_mismatch".equals(claims.reason());
+    boolean seen = !claims.addresses().isEmpty();
+    Map<String, Boolean> holds = new LinkedHashMap<>();
+    holds.put("other_address", mismatch || !atAddress && seen);
+    holds.put("unmeasured", !mismatch && (Double.isInfinite(boundKm) || !atAddress && !seen));
+    holds.put("too_far", Double.isFinite(boundKm) && boundKm > nearKm);
+    return holds;
+  }
+
+  private static Map<String, Boolean> stated(Claims claims) {
+    Claims.StatedDevice asked = claims.device();
+    Map<String, Boolean> holds = new LinkedHashMap<>();
+    holds.put("impossible_travel", claims.travel() != null && claims.travel().impossible());
+    holds.put("device_flagged", asked != null && !asked.flags().isEmpty());
+    holds.put("device_stale", asked != null && Math.abs(asked.ageSeconds()) > MAX_DEVICE_AGE_SECONDS);
+    return holds;
   }
 
   /** A doubt from the ask stands even if the gate is given another device. */
   static String statedDoubt(Claims claims, List<String> except) {
-    if (claims.travel() != null && claims.travel().impossible() && !except.contains("impossible_travel")) {
-      return "impossible_travel";
-    }
-    if (claims.device() == null) {
-      return null;
-    }
-    if (!claims.device().flags().isEmpty() && !except.contains("device_flagged")) {
-      return "device_flagged";
-    }
-    return Math.abs(claims.device().ageSeconds()) > MAX_DEVICE_AGE_SECONDS && !except.contains("device_stale") ? "device_stale" : null;
+    Map<String, Boolean> holds = stated(claims);
+    return holds.keySet().stream().filter(doubt -> holds.get(doubt) && !except.contains(doubt)).findFirst().orElse(null);
   }
 
   /** Returns the first doubt that stops a CONFIRMED, or null. It goes by the facts, so that no doubt hides another. */
@@ -73,16 +83,6 @@ final class Weighing {
   static Device askedDevice(Claims claims) {
     Claims.StatedDevice stated = claims.device();
     return stated == null ? null : new Device(stated.position(), stated.accuracyKm(), stated.kmInside());
-  }
-
-  private static String deviceDoubt(Claims claims, Device device) {
-    if (device == null) {
-      return "no_device";
-    }
-    if (device.kmInside() <= 0) {
-      return "device_outside";
-    }
-    return device.kmInside() < device.accuracyKm() ? "device_vague" : contradiction(claims, device);
   }
 
   /** It holds for any device once the discs have excluded the ask's: a gate has no discs to test another against. */

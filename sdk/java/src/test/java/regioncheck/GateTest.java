@@ -37,6 +37,9 @@ class GateTest {
       Device device = new Gson().fromJson(terms.get("device"), Device.class);
       String[] answers = {say(() -> gate.pass(token, want)), say(() -> gate.near(token, want, km)), say(() -> gate.locate(token, want, km, device))};
       assertArrayEquals(strings(one.get("gives")), answers, one.toString());
+      if (one.has("doubts")) {
+        assertArrayEquals(strings(one.get("doubts")), gate.locate(token, want, km, device).doubts().toArray(), one.toString());
+      }
     }));
   }
 

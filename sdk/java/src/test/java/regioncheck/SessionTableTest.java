@@ -115,7 +115,7 @@ class SessionTableTest {
     }
 
     private Session open() {
-      return new Session(issuer.gate, List.of(Issuer.WANT), 2500, this::check, timers, this, new TimeLimit(Session.STEP_LIMIT, alarms));
+      return new Session(issuer.gate, List.of(Issuer.WANT), new Limits(2500), this::check, timers, this, new TimeLimit(Session.STEP_LIMIT, alarms));
     }
 
     /** It ignores an interrupt, as a read from a socket does. */

@@ -62,6 +62,18 @@ class SessionTest {
   }
 
   @Test
+  void eachKindOfNetworkIsHeldToItsLimit() throws Exception {
+    changes = "{'outcome': 'INCONCLUSIVE', 'max_km_outside': 2000}".replace('\'', '"');
+    Limits limits = new Limits(2500, address -> HOME.equals(address) ? "cable" : null, Map.of("cable", 1999.0));
+    try (Session limited = new Session(issuer.gate, List.of(Issuer.WANT), limits, this::check, timers, PreviousStore.none())) {
+      assertEquals(List.of("too_far", "no_device"), limited.locate(HOME).doubts());
+      assertEquals(List.of("no_device"), limited.locate("192.0.2.2").doubts());
+    }
+    assertEquals("cable 1999.0", asks.get(0).get("network").getAsString() + " " + asks.get(0).get("near_km"));
+    assertThrows(IllegalArgumentException.class, () -> new Limits(2500, address -> null, Map.of("cable", 2501.0)));
+  }
+
+  @Test
   void aWagerWaitsForNoCheckUntilTheAddressChanges() throws Exception {
     assertEquals(Decision.CONFIRMED, session.locate(HOME).result());
     String first = token;

@@ -1,0 +1,16 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"regioncheck/api"
+)
+
+func TestAFeedShowsNothingThatGivesAnEarlierPlaceAway(t *testing.T) {
+	claims := new(api.Claims)
+	claims.Travel = &api.Travel{From: api.Origin{Challenge: "c", Device: &api.Circle{RadiusKm: 1}}, Km: 900, Seconds: 60, Impossible: true, ClearsAt: 2700}
+	hideOrigin(claims)
+	assert.Equal(t, &api.Travel{From: api.Origin{Challenge: "c"}, Seconds: 60, Impossible: true}, claims.Travel)
+}
