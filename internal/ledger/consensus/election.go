@@ -80,9 +80,9 @@ func (n *Node) succession() []string {
 	return voters
 }
 
-// turn leaves out the voters that have fallen silent with the leader.
+// turn leaves out the voters that have fallen silent with the leader. The suspended ones come last.
 func (n *Node) turn() (ticks int) {
-	for _, name := range n.succession() {
+	for _, name := range append(n.succession(), n.membership.Suspended()...) {
 		if name == n.cfg.Name {
 			break
 		}
@@ -153,7 +153,6 @@ func (n *Node) tickElection() {
 			n.raiseTerm(n.state.Term + 1)
 			n.drain()
 			n.setTailAside()
-		case n.suspended(n.cfg.Name) && !n.seesQuorum(): // Raft would count its own pre-vote, and spend a term for nothing.
 		case n.growing():
 			n.commitUpTo(min(n.membershipIndex, n.durable.Index, n.last.Index))
 		default:

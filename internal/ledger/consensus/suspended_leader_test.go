@@ -185,3 +185,19 @@ func TestASuspendedLeaderPassesItsLogOnAndCommitsNothing(t *testing.T) {
 	require.True(t, s.serves(200))
 	require.NoError(t, s.violation)
 }
+
+// With two pre-votes and its own it would take term after term, and each time put off the voter that can win.
+func TestASuspendedVoterSpendsNoTermThatOneActiveVoterWouldRefuseIt(t *testing.T) {
+	s, m := serving(t, 5, suspending)
+	s.change(t, m[0], m[0].node.membership.Suspend([]string{m[3].name, m[4].name}))
+	s.step()
+	s.isolate(m[1:]...)
+	s.propose(m[0])
+	s.step()
+	term := m[0].term()
+	s.blocked = func(from, _ string, sent Message) bool { return from == m[0].name && sent.kind.replicates() }
+	s.isolate()
+	s.run(resumesWithin)
+	require.Equal(t, term, max(m[3].term(), m[4].term()))
+	require.NotEqual(t, m[3].node.turn(), m[4].node.turn(), "they would split the vote")
+}

@@ -37,9 +37,9 @@ import (
 //
 //   - If its log lacks C, a majority has voted in C's later term. An acknowledgement from before such a vote is in that term's
 //     log, unless it was forgotten in an earlier restart, and the invariant of that earlier round applies.
-//   - If it has C and has applied no reinstatement, it commits nothing, by rule 5.
-//   - If it has applied one, another leader committed that, by rule 5, and did so too late for the round to see it.
-//     So its own term began after the earlier run had ended, and that run has acknowledged nothing in it.
+//   - If it has C, it counts no acknowledgement that comes before it has applied a reinstatement, by rule 5.
+//   - Another leader has then committed that, and too late for the round to see it. A leader learns of no commit but its own,
+//     so its term began after the earlier run had ended, and that run has acknowledged nothing in it.
 //
 // No step needs a clock, or an order among runs. model_test.go checks the rules in every state of a small ledger.
 //

@@ -128,11 +128,7 @@ func playAmbush(seed uint64, replicas int) *sim {
 		a.strike()
 		a.propose(a.pick())
 		a.read(a.pick())
-		before := len(a.committed)
-		a.step()
-		for at := before; at < len(a.committed); at++ {
-			a.checkQuorum(at)
-		}
+		a.stepAndCheckQuorums()
 		a.checkRecoveries()
 	}
 	a.hears, a.lateness = nil, 0

@@ -42,6 +42,14 @@ func (s *sim) checkQuorum(at int) {
 	}
 }
 
+func (s *sim) stepAndCheckQuorums() {
+	before := len(s.committed)
+	s.step()
+	for at := before; at < len(s.committed); at++ {
+		s.checkQuorum(at)
+	}
+}
+
 func eachSeed(t *testing.T, count uint64, play func(seed uint64) *sim) {
 	t.Helper()
 	t.Parallel()
@@ -128,11 +136,7 @@ func (z *zoneSim) load(steps int) {
 		if z.read(m); z.rand.IntN(60) == 0 && !m.forgetful {
 			m.old, m.oldProgress = m.disk.clone(), m.progress
 		}
-		before := len(z.committed)
-		z.step()
-		for at := before; at < len(z.committed); at++ {
-			z.checkQuorum(at)
-		}
+		z.stepAndCheckQuorums()
 	}
 }
 

@@ -85,6 +85,7 @@ func (n *Node) respond(m *raftpb.Message) {
 	switch {
 	case m.GetTo() != n.id:
 		n.sendRaft(m)
+	case m.GetType() == raftpb.MsgPreVoteResp && n.suspended(n.cfg.Name): // It would spend a term that it cannot win.
 	case m.GetType() == raftpb.MsgAppResp:
 		n.acknowledge(m)
 	default:
