@@ -49,7 +49,7 @@ func TestAPanicFailsOnlyTheAskThatMetIt(t *testing.T) {
 		for body, take := range map[string]func([]web.Call) error{string(ask): into(r.asks), string(preparation): into(r.preparations)} {
 			bug.armed = true
 			caller := web.Caller{Context: t.Context(), Tenant: northline}
-			answers, err := web.Service{Take: take}.Await(caller, r.queue.Run, [][]byte{[]byte(body), []byte(body)})
+			answers, err := web.Service{Take: take}.Await(caller, [][]byte{[]byte(body), []byte(body)})
 			require.NoError(t, err)
 			assert.Equal(t, api.CodeUnavailable, codeOf(answers[0].Err))
 			assert.NoError(t, answers[1].Err)

@@ -6,14 +6,12 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/meter"
@@ -23,7 +21,6 @@ import (
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
-	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/wire"
@@ -78,44 +75,24 @@ type Coordinator struct {
 	carrying             carrying
 	cold                 atomic.Bool // it has yet to plan for its regions
 
-	// These are the queue's lines. A submission passes through four: to be opened, to be judged while its roll call is
-	// out, to be saved once its verifiers have answered, and to be signed once it is saved.
-	asks, preparations, submissions *queue.Line[web.Call]
-	opened, called, saved           *queue.Line[*submitting]
+	lines
 
 	fleet     atomic.Pointer[fleet]
 	refreshed sync.Mutex
 	listings  sync.Map // challenge.ListingID to *listed
 }
 
-// New returns a coordinator. Mount gives it routes.
-func New(config Config) *Coordinator {
-	return newOn(queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads), config)
-}
-
-const (
-	// opening and judging are the work of a submission's first two stages, in asks.
-	opening, judging = 1, 3
-	// Up to batchRate submissions a second are each judged at once, even in clumps of batchBurst. Beyond that they wait a
-	// millisecond at most, and share their signatures' check and their request to the ledger. journal/loops.md has the gain.
-	batchRate, batchBurst = 1000, 8
-)
-
-// noWait is the context of a loop, which may use only what is at hand.
+// noWait is the context of a turn, which may use only what is at hand.
 var noWait = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	return ctx
 }()
 
-func newOn(q *queue.Queue, config Config) *Coordinator {
+// New returns a coordinator that works in the queue's turns. Mount gives it routes.
+func New(q *queue.Queue, config Config) *Coordinator {
 	c := &Coordinator{Config: config, sets: pick.NewMemory(), queue: q}
-	c.asks, c.preparations = queue.NewLine(q, 1, c.answerAsks), queue.NewLine(q, 1, c.answerPreparations)
-	c.submissions = queue.NewLine(q, opening, c.openSubmissions)
-	c.opened = queue.NewLine(q, judging, c.judgeSubmissions)
-	c.opened.Pace = rate.NewLimiter(batchRate, batchBurst)
-	c.called, c.saved = queue.NewLine(q, 1, c.saveSubmissions), queue.NewLine(q, 1, c.signVerdicts)
-	c.called.Pace = rate.NewLimiter(batchRate, batchBurst)
+	c.addLines()
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, fair.NewTurns(intricateLimits()), semaphore.NewWeighted(maxLookups)
 	c.owedLookups = semaphore.NewWeighted(maxOwedLookups)
 	c.planning = newPlanning()

@@ -56,7 +56,7 @@ func (r *rig) putIntricateZones() {
 func (r *rig) send(ctx context.Context, take func([]web.Call) error, tenant string, request any) error {
 	body, err := json.Marshal(request)
 	require.NoError(r.t, err)
-	answers, err := web.Service{Take: take}.Await(web.Caller{Context: ctx, Tenant: tenant}, r.queue.Run, [][]byte{body})
+	answers, err := web.Service{Take: take}.Await(web.Caller{Context: ctx, Tenant: tenant}, [][]byte{body})
 	if err != nil {
 		return err
 	}

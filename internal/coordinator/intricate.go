@@ -64,24 +64,3 @@ func (c *Coordinator) inQueue(work func()) (err error) {
 	c.queue.Do(func() { err = web.Contain(work) })
 	return err
 }
-
-// judgeAndSaveApart does the work of the queue's lines for one submission, whose roll has been called.
-func (c *Coordinator) judgeAndSaveApart(p *pending) {
-	onCore := func(work func()) error {
-		return c.onCore(context.Background(), longTurnWait, accountOf(&p.Record.Challenge.Terms), p.shapes, work)
-	}
-	if err := onCore(timeJudging(p.shapes, func() { c.judge(p) })); err != nil {
-		c.submitted.end(p, ledger.Result{Err: err})
-		return
-	}
-	for news := make(chan struct{}, 1); ; <-news {
-		switch c.settle(p, onCore, func() { news <- struct{}{} }) {
-		case settled:
-			c.save([]*pending{p}, func() {})
-			return
-		case failed:
-			return
-		case unsettled:
-		}
-	}
-}

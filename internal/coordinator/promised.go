@@ -57,11 +57,8 @@ func judgeTime(shape *catalog.Shape) time.Duration {
 	return time.Duration(shape.Region.Points()) * pointTime
 }
 
-// timeJudging returns judge, which also notes its time if the shapes are intricate. Of two that end together one may go unnoted.
+// timeJudging returns judge, which also notes its time for those intricate shapes. Of two that end together one may go unnoted.
 func timeJudging(s shapes, judge func()) func() {
-	if !s.intricate() {
-		return judge
-	}
 	return func() {
 		took, mean := int64(fair.CPUTime(judge)), &s.largest().JudgeTime
 		if before := mean.Load(); before != 0 {

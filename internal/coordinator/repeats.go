@@ -32,7 +32,7 @@ func repeatRate() int { return 500 * min(runtime.GOMAXPROCS(0), 4) }
 
 var errRepeats = api.RetryLater(api.CodeSubjectLimit, repeatPause, "this address sends too many bad, expired or repeated submissions")
 
-// answerApart answers a submission that a loop cannot, because it has to wait for something.
+// answerApart answers a submission that a turn cannot, because it has to wait for something.
 func (c *Coordinator) answerApart(s *submitting, wait func(context.Context, *submitting) (*api.Verdict, error)) {
 	ctx, cancel := context.WithDeadline(s.Context, s.Arrived.Add(ledgerWait))
 	defer cancel()
@@ -80,8 +80,7 @@ func (c *Coordinator) begin(ctx context.Context, s *submitting) (first bool, err
 	}
 	switch s.save = c.submitted.begin(p); s.save {
 	case p:
-		c.Roster.Call(rollOf(p))
-		go c.judgeAndSaveApart(p)
+		c.callRolls(p)
 	case nil:
 		return false, web.Unavailable("too many verdicts are waiting to be saved")
 	}

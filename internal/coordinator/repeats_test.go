@@ -156,7 +156,7 @@ func TestMalformedSubmissionsAreChargedToTheirAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		bodies := slices.Repeat([][]byte{[]byte("x")}, repeatRate()+1)
-		answers, err := web.Service{Take: into(r.submissions)}.Await(web.Caller{Context: t.Context(), Address: bettor}, r.queue.Run, bodies)
+		answers, err := web.Service{Take: into(r.submissions)}.Await(web.Caller{Context: t.Context(), Address: bettor}, bodies)
 		require.NoError(t, err)
 		require.Equal(t, api.CodeBadRequest, codeOf(answers[0].Err))
 		require.Equal(t, api.CodeSubjectLimit, codeOf(answers[repeatRate()].Err))

@@ -58,7 +58,7 @@ func newRigOn(t *testing.T, store catalog.Store) *rig {
 	oneCore := queue.New(1, func(resume func()) { resume() })
 	t.Cleanup(oneCore.Close)
 	r.store = store
-	r.Coordinator = newOn(oneCore, Config{Ledger: r.ledger, Catalog: catalog.New(r.store), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
+	r.Coordinator = New(oneCore, Config{Ledger: r.ledger, Catalog: catalog.New(r.store), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
 		catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})
 		catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})
@@ -91,7 +91,7 @@ func (r *rig) submitAll(ctx context.Context, address string, submissions []*api.
 	for i, submission := range submissions {
 		bodies[i], _ = json.Marshal(submission)
 	}
-	given, _ := web.Service{Take: into(r.submissions)}.Await(web.Caller{Context: ctx, Address: address}, r.queue.Run, bodies)
+	given, _ := web.Service{Take: into(r.submissions)}.Await(web.Caller{Context: ctx, Address: address}, bodies)
 	for _, a := range given {
 		verdict, _ := a.Value.(*api.Verdict)
 		answers = append(answers, answer{verdict, a.Err})

@@ -10,7 +10,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/decision"
 	"regioncheck/internal/protocol/record"
 )
@@ -84,46 +83,29 @@ func rollOf(p *pending) roster.Roll {
 	return roster.Roll{Challenge: rec.Challenge.ID, Callees: callees, Tell: p.roll.post}
 }
 
-// A settlement is where a judged submission stands with its roll call.
-type settlement int
-
-const (
-	unsettled settlement = iota // it waits for news
-	settled                     // its record may be saved
-	failed                      // it has been ended with an error
-)
-
-// settle takes in the news of a judged submission's roll call. If that leaves it unsettled, wake is called once there is
-// more, and must not block. onCore runs any further judging.
-func (c *Coordinator) settle(p *pending, onCore func(work func()) error, wake func()) settlement {
-	for {
+// settle takes in the news of a judged submission's roll call, and reports whether its record may be saved. If it must wait
+// for more news, wake is called once there is some, and must not block.
+func (c *Coordinator) settle(p *pending, wake func()) (settled bool, err error) {
+	for !settled && err == nil {
 		news := p.roll.take(wake)
 		if news == nil {
-			return unsettled
+			return false, nil
 		}
-		var done bool
-		var err error
-		if bug := web.Contain(func() { done, err = c.takeNews(p, news, onCore) }); bug != nil {
+		if bug := web.Contain(func() { settled, err = c.takeNews(p, news) }); bug != nil {
 			err = bug
 		}
-		if err != nil {
-			c.submitted.end(p, ledger.Result{Err: err})
-			return failed
-		}
-		if done {
-			return settled
-		}
 	}
+	return settled, err
 }
 
 // takeNews reports whether the news settles p.
-func (c *Coordinator) takeNews(p *pending, news *roster.Attendance, onCore func(func()) error) (bool, error) {
+func (c *Coordinator) takeNews(p *pending, news *roster.Attendance) (bool, error) {
 	anyDown := len(news.Silent) > 0 || slices.ContainsFunc(p.Record.Measurements, reportedButDown)
 	switch {
 	case news.Err != nil:
 		return false, web.Unavailable(news.Err.Error())
 	case len(news.Late) > 0:
-		return !anyDown && c.doWithoutLate(p, news, onCore), nil
+		return !anyDown && c.doWithoutLate(p, news), nil
 	case anyDown && !p.roll.compared:
 		p.roll.compared = true
 		go func() {
@@ -134,21 +116,21 @@ func (c *Coordinator) takeNews(p *pending, news *roster.Attendance, onCore func(
 	}
 	voided, err := c.applyRoll(p, news)
 	if voided && err == nil {
-		err = onCore(func() { c.judge(p) })
+		err = c.judge(p)
 	}
 	return true, err
 }
 
 // doWithoutLate leaves out the late verifiers' reports, if p is CONFIRMED both with and without them. It reports whether it has.
 // A watched server's check always waits, since single reports of a CONFIRMED verdict can be evidence against the server.
-func (c *Coordinator) doWithoutLate(p *pending, news *roster.Attendance, onCore func(func()) error) bool {
+func (c *Coordinator) doWithoutLate(p *pending, news *roster.Attendance) bool {
 	if p.Record.Judgement.Outcome != api.Confirmed || p.Record.Format() < record.CurrentFormat || isServer(p.Record.Challenge.Context) {
 		return false
 	}
 	trial := &pending{gathered: p.gathered}
 	trial.Record = new(*p.Record)
 	trial.Record.Measurements = slices.Clone(p.Record.Measurements)
-	if _, err := c.applyRoll(trial, news); err != nil || onCore(func() { c.judge(trial) }) != nil {
+	if _, err := c.applyRoll(trial, news); err != nil || c.judge(trial) != nil {
 		return false
 	}
 	with, without := new(p.Record.Finding()), new(trial.Record.Finding())

@@ -13,7 +13,7 @@ import (
 
 // Mount adds the routes of a check. ready answers the pings on streams.
 func (c *Coordinator) Mount(router *web.Router, ready func() error) {
-	router.Calls(c.queue.Run, ready,
+	router.Calls(c.queue, ready,
 		web.Service{Word: calls.Ask, Path: "/v1/challenges", Scope: api.ScopeCheck, Take: c.takeAsks, Refused: c.metrics.countUnreadAsks},
 		web.Service{Word: calls.Prepare, Path: "/v1/preparations", Scope: api.ScopeCheck, Take: into(c.preparations)},
 		// The token is the credential here, so that a prover can submit without the tenant's key.

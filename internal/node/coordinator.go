@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator"
 	"regioncheck/internal/coordinator/console"
+	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/slowclocks"
@@ -44,13 +46,14 @@ const (
 	openPause   = 100 * time.Millisecond
 )
 
-// parts are what a coordinator's routes share. A worker has no roster, reach, spreader or ready.
+// parts are what a coordinator's routes share. A worker has no roster, turns, reach, spreader or ready.
 type parts struct {
 	ledger   datedLedger
 	catalog  *catalog.Catalog
 	registry *enrol.Registry
 	ring     *keyring.Ring
 	roster   *roster.Roster
+	turns    *queue.Queue
 	reach    *reach.Monitor
 	spreader *spread.Spreader
 	ready    func() error
@@ -96,10 +99,8 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer background(ctx, func(ctx context.Context) {
-		context.AfterFunc(ctx, func() { _ = calls.Close() })
-		p.roster.ServeDatagrams(calls)
-	})()
+	p.turns = queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads)
+	defer background(ctx, func(ctx context.Context) { p.roster.ServeDatagrams(ctx, calls, p.turns) })()
 	p.roster.Learn(ctx, peers)
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
 		return err
@@ -211,7 +212,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	n, p := s.node, s.parts
 	router := web.NewRouter(p.catalog)
 	router.Log = n.Log
-	checks := coordinator.New(coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics})
+	checks := coordinator.New(p.turns, coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics})
 	p.ready = checks.Ready
 	ready := func() error { return n.ready(ctx) }
 

@@ -21,8 +21,10 @@ func (d *datagram) packet() []byte { return d.data[:d.size] }
 type port interface {
 	// send is safe for concurrent use. What it cannot send at once is lost.
 	send([]datagram)
-	// receive hands on what arrives, until the socket is closed.
-	receive(take func(packets [][]byte))
+	// receive hands on what arrives, until the socket is closed. It calls inTurn with true when it has read for a turn,
+	// and with false when it no longer does.
+	receive(take func(packets [][]byte), inTurn func(bool))
+	Close() error
 }
 
 // A plainPort makes a system call for each datagram.
@@ -34,7 +36,7 @@ func (p plainPort) send(out []datagram) {
 	}
 }
 
-func (p plainPort) receive(take func([][]byte)) {
+func (p plainPort) receive(take func([][]byte), _ func(bool)) {
 	buffer := make([]byte, wire.MaxPacket)
 	for {
 		n, _, err := p.ReadFromUDPAddrPort(buffer)

@@ -2,6 +2,9 @@
 
 package roster
 
-import "regioncheck/internal/base/sockets"
+import (
+	"regioncheck/internal/base/sockets"
+	"regioncheck/internal/coordinator/queue"
+)
 
-func newPort(conn sockets.UDP) port { return plainPort{conn} }
+func newPort(conn sockets.UDP, _ *queue.Queue) port { return plainPort{conn} }

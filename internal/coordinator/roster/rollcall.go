@@ -162,7 +162,22 @@ func (r *Roster) followUp(now time.Duration) {
 	}
 	if len(r.awaited) > 0 && r.sweepDue == 0 {
 		r.sweepDue = now + sweepEvery
-		r.after(sweepEvery, r.sweep)
+		if !r.sweptInTurns {
+			r.after(sweepEvery, r.sweep)
+		}
+	}
+}
+
+// sweepInTurn sweeps just after the answers have been read, while that is done in turns. At any other time an answer that
+// waits in the socket would seem lost.
+func (r *Roster) sweepInTurn(inTurns bool) {
+	r.mu.Lock()
+	changed := inTurns != r.sweptInTurns
+	due := r.sweepDue != 0 && (changed || inTurns && r.now() >= r.sweepDue-sweepEvery/2)
+	r.sweptInTurns = inTurns
+	r.mu.Unlock()
+	if due {
+		r.sweep()
 	}
 }
 

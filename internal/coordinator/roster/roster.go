@@ -90,6 +90,7 @@ type Roster struct {
 	timedOut                       map[string]time.Duration // when each coordinator's address last did
 	awaited                        []*Member                // roll calls are waiting for their answers, or were at the last sweep
 	sweepDue                       time.Duration            // 0 unless a sweep is to come
+	sweptInTurns                   bool                     // and not by a timer
 	batches                        uint64                   // counts the batches of roll calls
 	byCaller                       map[uint64]*Member       // by the caller of its path
 	send                           func([]datagram)         // nil without a socket

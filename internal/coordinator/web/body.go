@@ -103,22 +103,22 @@ func (r *Request) receive(limit int64, timeout time.Duration, pace *rate.Limiter
 // costs less than to read them and evict them.
 type queues struct {
 	mu     sync.Mutex
-	owners map[string]*queue
+	owners map[string]*bodyQueue
 }
 
-type queue struct {
+type bodyQueue struct {
 	places *semaphore.Weighted
 	pace   *rate.Limiter
 	users  int
 }
 
-func (qs *queues) wait(ctx context.Context, owner string, upload bool) (q *queue, done func(), err error) {
+func (qs *queues) wait(ctx context.Context, owner string, upload bool) (q *bodyQueue, done func(), err error) {
 	places := int64(largeAtOnce)
 	if upload {
 		owner, places = "upload "+owner, 1
 	}
 	qs.mu.Lock()
-	q = cmp.Or(qs.owners[owner], &queue{places: semaphore.NewWeighted(places), pace: rate.NewLimiter(largeRate, largeBytes)})
+	q = cmp.Or(qs.owners[owner], &bodyQueue{places: semaphore.NewWeighted(places), pace: rate.NewLimiter(largeRate, largeBytes)})
 	qs.owners[owner] = q
 	q.users++
 	qs.mu.Unlock()

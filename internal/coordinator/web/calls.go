@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/coordinator/queue"
 )
 
 // A Call is one ask, preparation or submission. It came alone, in a batch or on a stream, and must get one answer.
@@ -74,16 +75,16 @@ type Service struct {
 	Refused func(tenant string, err error, calls int)
 }
 
-// Calls adds a route and a batch route for each service, and the stream that carries them all. A goroutine calls run
-// once it has given them every call that it has read, and run may do a little of the work. The stream's pings ask ready.
-func (rt *Router) Calls(run func(), ready func() error, services ...Service) {
+// Calls adds a route and a batch route for each service, and the stream that carries them all. Busy streams are read
+// in the queue's turns. Their pings ask ready.
+func (rt *Router) Calls(turns *queue.Queue, ready func() error, services ...Service) {
 	for _, service := range services {
 		rt.addCalls("POST "+service.Path, service, func(r *Request) (any, error) {
 			body, err := r.readJSON(api.MaxCheckBytes)
 			if err != nil {
 				return nil, err
 			}
-			answers, err := r.call(service, run, [][]byte{body})
+			answers, err := r.call(service, [][]byte{body})
 			if err != nil {
 				return nil, err
 			}
@@ -94,7 +95,7 @@ func (rt *Router) Calls(run func(), ready func() error, services ...Service) {
 			if err != nil {
 				return nil, err
 			}
-			answers, err := r.call(service, run, bodies)
+			answers, err := r.call(service, bodies)
 			results := make([]api.Result[any], len(answers))
 			for i := range answers {
 				if a := &answers[i]; a.Err == nil {
@@ -106,7 +107,7 @@ func (rt *Router) Calls(run func(), ready func() error, services ...Service) {
 			return results, err
 		})
 	}
-	rt.addStream(run, ready, services)
+	rt.addStream(turns, ready, services)
 }
 
 func (rt *Router) addCalls(pattern string, service Service, handle func(r *Request) (any, error)) {
@@ -120,12 +121,12 @@ func (rt *Router) tellRefused(service Service, r *http.Request, err error, calls
 	}
 }
 
-func (r *Request) call(service Service, run func(), bodies [][]byte) ([]Answer, error) {
+func (r *Request) call(service Service, bodies [][]byte) ([]Answer, error) {
 	if err := r.NeedTenant(); err != nil && service.Scope != Public {
 		return nil, err
 	}
 	r.exchange.taken = true
-	return service.Await(Caller{Context: r.Context(), Tenant: r.Tenant, Address: Source(r.RemoteAddr)}, run, bodies)
+	return service.Await(Caller{Context: r.Context(), Tenant: r.Tenant, Address: Source(r.RemoteAddr)}, bodies)
 }
 
 // An Answer is what a call got.
@@ -135,7 +136,7 @@ type Answer struct {
 }
 
 // Await makes a call of each body, and returns when all have been answered.
-func (s Service) Await(from Caller, run func(), bodies [][]byte) ([]Answer, error) {
+func (s Service) Await(from Caller, bodies [][]byte) ([]Answer, error) {
 	if len(bodies) == 0 {
 		return nil, nil
 	}
@@ -163,7 +164,6 @@ func (s Service) Await(from Caller, run func(), bodies [][]byte) ([]Answer, erro
 	if err := s.Take(calls); err != nil {
 		return nil, err
 	}
-	run()
 	if open.Wait(); delay.Load() > 0 && !served.Load() {
 		_ = sleep.For(from.Context, time.Duration(delay.Load())) // A caller that has left needs no slowing.
 	}

@@ -52,7 +52,7 @@ type tenant struct {
 }
 
 func newLimits() *limits {
-	return &limits{large: queues{owners: map[string]*queue{}}, transit: fair.NewPool(transitBytes), turns: fair.NewTurns(fair.Limits{Each: 2, All: 16})}
+	return &limits{large: queues{owners: map[string]*bodyQueue{}}, transit: fair.NewPool(transitBytes), turns: fair.NewTurns(fair.Limits{Each: 2, All: 16})}
 }
 
 func overloaded(format string, args ...any) *api.Problem {

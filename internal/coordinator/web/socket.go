@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/buffers"
+	"regioncheck/internal/coordinator/queue"
 )
 
 const (
@@ -30,12 +31,9 @@ func (l Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: conn}
-	if kernels, isReal := conn.(syscall.Conn); isReal {
-		s.raw, err = kernels.SyscallConn()
-	}
+	s := &socket{Conn: conn, raw: rawOf(conn)}
 	s.sent.L = &s.mu
-	return s, err
+	return s, nil
 }
 
 type socketKey struct{}
@@ -53,8 +51,10 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 // its answers itself, without waking a writer and without being held by a slow peer.
 type socket struct {
 	net.Conn
-	raw     syscall.RawConn // nil in fake time
+	raw     syscall.RawConn // nil in fake time, and on Windows
 	in      *bufio.Reader   // nil until it carries a stream
+	reader  *queue.Reader
+	filled  bool // The last read filled the buffer, so the kernel may have more.
 	drained func()
 	untaken atomic.Int64 // the bytes written that the kernel has not taken
 
@@ -66,8 +66,28 @@ type socket struct {
 }
 
 // stream has drained called before each read from the kernel. Nothing else may be using the socket.
-func (s *socket) stream(drained func()) {
-	s.in, s.drained = bufio.NewReaderSize(s.Conn, socketBytes), drained
+func (s *socket) stream(turns *queue.Queue, drained func()) {
+	s.in, s.drained = bufio.NewReaderSize(kernel{s}, socketBytes), drained
+	s.reader = turns.NewReader(func(quiet bool) { setQuiet(s.raw, quiet) })
+}
+
+// kernel is what a stream's buffer is filled from. A busy stream gets one buffer in each turn, and no turn waits for the rest.
+type kernel struct{ *socket }
+
+func (k kernel) Read(p []byte) (n int, err error) {
+	try := func() (got bool) {
+		n, got, err = readNow(k.raw, p)
+		return got
+	}
+	if k.filled {
+		k.reader.Leave()
+	}
+	if got := k.raw != nil && (k.filled && try() || k.reader.Read(try)); !got {
+		_ = k.SetReadDeadline(time.Now().Add(silenceTimeout)) // If this fails, so does the read.
+		n, err = k.Conn.Read(p)
+	}
+	k.filled = n == len(p)
+	return n, err
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -78,10 +98,10 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.drained()
 		s.mu.Lock()
 		for s.behind { // A peer that does not read its answers gets no more.
+			s.reader.Leave()
 			s.sent.Wait()
 		}
 		s.mu.Unlock()
-		_ = s.SetReadDeadline(time.Now().Add(silenceTimeout)) // If this fails, so does the read.
 	}
 	return s.in.Read(p)
 }

@@ -2,6 +2,12 @@
 
 package web
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
-func writeNow(syscall.RawConn, []byte) int { return 0 }
+func rawOf(net.Conn) syscall.RawConn                     { return nil }
+func writeNow(syscall.RawConn, []byte) int               { return 0 }
+func readNow(syscall.RawConn, []byte) (int, bool, error) { return 0, false, nil }
+func setQuiet(syscall.RawConn, bool)                     {}

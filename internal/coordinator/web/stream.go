@@ -19,6 +19,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/protocol/calls"
 )
 
@@ -71,7 +72,7 @@ type stream struct {
 	late    []func()      // refusals that are held back
 }
 
-func (rt *Router) addStream(run func(), ready func() error, services []Service) {
+func (rt *Router) addStream(turns *queue.Queue, ready func() error, services []Service) {
 	rt.Stream("GET "+calls.Path, Public, func(_ http.ResponseWriter, r *Request) error {
 		socket, ok := r.Context().Value(socketKey{}).(*socket)
 		if !ok || r.ProtoMajor != 1 || !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
@@ -86,7 +87,7 @@ func (rt *Router) addStream(run func(), ready func() error, services []Service) 
 		conn, err := websocket.Accept(r.exchange.writer, r.Request, &websocket.AcceptOptions{Subprotocols: []string{calls.Subprotocol}})
 		if err == nil { // Otherwise it has answered.
 			s := &stream{router: rt, request: r, services: services, ready: ready, socket: socket, conn: conn, freed: make(chan struct{}, 1)}
-			s.serve(run)
+			s.serve(turns)
 		}
 		return nil
 	})
@@ -94,13 +95,12 @@ func (rt *Router) addStream(run func(), ready func() error, services []Service) 
 
 func isListSeparator(r rune) bool { return r == ',' || r == ' ' }
 
-func (s *stream) serve(run func()) {
+func (s *stream) serve(turns *queue.Queue) {
 	hangUp := s.request.exchange.cancel
 	context.AfterFunc(s.request.Context(), func() { _ = s.socket.Close() })
 	s.public = s.newCaller(nil)
 	s.conn.SetReadLimit(calls.MaxMessageBytes)
-	s.socket.stream(func() {
-		run()
+	s.socket.stream(turns, func() {
 		s.flush()
 		s.awaitOpen(maxOpenBytes)
 		s.hold(0)
@@ -112,14 +112,15 @@ func (s *stream) serve(run func()) {
 	})()
 	for s.read() {
 	}
+	s.socket.reader.Leave()
 	hangUp()
 	_ = s.conn.CloseNow()
-	run()
 	s.awaitOpen(0) // Their memory is charged until they end.
 }
 
 func (s *stream) awaitOpen(most int64) {
 	for s.open.Load() > most {
+		s.socket.reader.Leave()
 		<-s.freed
 	}
 }
@@ -140,6 +141,7 @@ func (s *stream) hold(more int64) (held bool) {
 func (s *stream) holdAhead(message []byte) bool {
 	charge := int64(bytes.Count(message, []byte("\n"))) * callBytes
 	for charge > streamBytes && !s.hold(charge) {
+		s.socket.reader.Leave()
 		if sleep.For(s.request.Context(), holdAgain) != nil {
 			return false
 		}
@@ -220,6 +222,7 @@ func (s *stream) authorize() error {
 	if s.key != nil {
 		return s.key.KeyHolds()
 	}
+	s.socket.reader.Leave() // It may ask the ledger.
 	key, err := s.router.authorize(s.request.Request, api.ScopeCheck)
 	if err == nil {
 		err = key.NeedTenant()

@@ -17,6 +17,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/protocol/calls"
 )
 
@@ -25,6 +26,7 @@ type streamRig struct {
 	*Router
 	t      *testing.T
 	server *httptest.Server
+	turns  *queue.Queue
 	taken  chan Call
 	// refused has what the service of asks was told.
 	refused chan string
@@ -42,7 +44,9 @@ func newStreamRig(t *testing.T) *streamRig {
 		}
 		return nil
 	}
-	r.Calls(func() {}, func() error { return nil },
+	r.turns = queue.New(1, queue.AfterPendingReads)
+	t.Cleanup(r.turns.Close)
+	r.Calls(r.turns, func() error { return nil },
 		Service{Word: calls.Ask, Path: "/ask", Scope: api.ScopeCheck, Take: take, Refused: refused}, Service{Word: calls.Submit, Path: "/submit", Take: take})
 	r.server = httptest.NewUnstartedServer(r.Router)
 	r.server.Listener, r.server.Config.ConnContext = Listener{r.server.Listener}, ConnContext

@@ -1,5 +1,16 @@
 package coordinator
 
+// A check passes through these stages, each of which a turn does for a whole batch:
+//
+//	answerAsks       issues its challenge (issue.go)
+//	openSubmissions  unseals the token, and calls the roll of its verifiers
+//	judgeAll         judges it while the calls are out
+//	saveSettled      sends it to the ledger, once its verifiers have answered (rollcall.go)
+//	signVerdicts     signs what the ledger has kept
+//
+// No stage waits. A caller that must, as for a shape or an earlier verdict, does so on a goroutine of its own (repeats.go).
+// A check with intricate shapes goes through the same stages outside the turns, as a batch of one (intricate.go).
+
 import (
 	"bytes"
 	"context"
@@ -11,6 +22,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/stages"
+	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
@@ -22,6 +34,27 @@ import (
 // ledgerWait is how long a caller waits for its verdict. It outlasts the election of a new leader.
 const ledgerWait = 1500 * time.Millisecond
 
+// opening and judging are the work of a submission's first two stages, in asks.
+const opening, judging = 1, 3
+
+// lines are where checks wait for their next stage.
+type lines struct {
+	asks, preparations, submissions *queue.Line[web.Call]
+	opened, called                  *queue.Line[*pending]
+	saved                           *queue.Line[*submitting]
+}
+
+// addLines sets the order of a turn. What others wait for comes first. Judging is last, since it has the roll call's
+// round trip to hide in.
+func (c *Coordinator) addLines() {
+	c.called = queue.NewLine(c.queue, 1, c.saveSettled)
+	c.submissions = queue.NewLine(c.queue, opening, c.openSubmissions)
+	c.asks = queue.NewLine(c.queue, 1, c.answerAsks)
+	c.preparations = queue.NewLine(c.queue, 1, c.answerPreparations)
+	c.saved = queue.NewLine(c.queue, 1, c.signVerdicts)
+	c.opened = queue.NewLine(c.queue, judging, c.judgeAll)
+}
+
 // A submitting is a submission whose caller waits for its challenge's one verdict: the one already saved, or else the one
 // that these reports earn, once a majority of replicas has it.
 type submitting struct {
@@ -32,7 +65,6 @@ type submitting struct {
 	catalogRev uint64
 	save       *pending
 	clock      *ledgerClock
-	staged     time.Time // when its latest stage ended
 }
 
 // pending is a submission on its way to the ledger. It outlives its callers.
@@ -42,6 +74,9 @@ type pending struct {
 	roll       roll
 	proposed   []byte
 	retryHint  *api.Point
+	staged     time.Time // when its latest stage ended
+	// first is the submission that the stages answer. It is nil if all of its callers wait on their own goroutines.
+	first *submitting
 	// abandoned says that a caller was told to come back for it.
 	abandoned atomic.Bool
 	// done closes once result is set.
@@ -53,81 +88,106 @@ type pending struct {
 func (c *Coordinator) openSubmissions(calls []web.Call) {
 	began, nowMs := c.metrics.stages.Done(stages.Queue, calls[0].Arrived, len(calls)), c.Ledger.Now().Ms
 	all, clock := make([]submitting, len(calls)), new(ledgerClock)
-	firsts := make([]*submitting, 0, len(calls))
+	begun := make([]*pending, 0, len(calls))
 	for i, call := range calls {
 		s := &all[i]
 		s.Call = call
 		s.Guard(func() {
 			if c.route(s, nowMs, clock) {
-				firsts = append(firsts, s)
+				begun = append(begun, s.save)
 			}
 		})
 	}
 	web.Flush(calls)
-	opened := c.metrics.stages.Done(stages.Open, began, len(firsts))
-	rolls := make([]roster.Roll, len(firsts))
-	for i, s := range firsts {
-		s.staged = opened
-		rolls[i] = rollOf(s.save)
+	c.metrics.stages.Done(stages.Open, began, len(begun))
+	c.callRolls(begun...)
+}
+
+// callRolls calls the verifiers of saves that have just begun, and passes those on to be judged.
+func (c *Coordinator) callRolls(batch ...*pending) {
+	rolls, now := make([]roster.Roll, len(batch)), time.Now()
+	for i, p := range batch {
+		p.staged, rolls[i] = now, rollOf(p)
 	}
 	c.Roster.Call(rolls...)
-	for _, s := range firsts {
-		c.opened.AddFor(s.Caller, s)
+	for _, p := range batch {
+		p.goTo(c.opened, c.judgeAll)
 	}
 }
 
-// judgeSubmissions judges a batch as if all its verifiers will answer. Together, signatures are cheaper to check.
-func (c *Coordinator) judgeSubmissions(batch []*submitting) {
-	saves := make([]*pending, len(batch))
-	for i, s := range batch {
-		saves[i] = s.save
+// goTo puts p in a stage's line, unless it would hold up a turn.
+func (p *pending) goTo(line *queue.Line[*pending], stage func([]*pending)) {
+	switch {
+	case p.shapes.intricate():
+		go stage([]*pending{p})
+	case p.first != nil:
+		line.AddFor(p.first.Caller, p)
+	default:
+		line.Add(p)
 	}
-	if web.Contain(func() { c.judge(saves...) }) != nil {
-		for _, s := range batch { // Judged one by one, only the submission that caused the panic fails.
-			go c.judgeAndSaveApart(s.save)
-			go c.answerApart(s, c.await)
+}
+
+// judgeAll judges a batch as if all its verifiers will answer.
+func (c *Coordinator) judgeAll(batch []*pending) {
+	switch err := c.judge(batch...); {
+	case err == nil:
+		for _, p := range batch {
+			p.staged = c.metrics.stages.Done(stages.Judge, p.staged, 1)
 		}
-		return
+		c.saveSettled(batch)
+	case len(batch) == 1:
+		c.fail(batch[0], err)
+	default: // Judged one by one, only the submission that caused the panic fails.
+		for one := range slices.Chunk(batch, 1) {
+			c.judgeAll(one)
+		}
 	}
-	for _, s := range batch {
-		s.staged = c.metrics.stages.Done(stages.Judge, s.staged, 1)
-	}
-	c.saveSubmissions(batch)
 }
 
-// saveSubmissions sends to the ledger those that their roll calls have settled. The rest return to it when there is news.
-func (c *Coordinator) saveSubmissions(batch []*submitting) {
-	var firsts []*submitting
+// saveSettled sends to the ledger those that their roll calls have settled. The rest return to it when there is news.
+func (c *Coordinator) saveSettled(batch []*pending) {
 	var saves []*pending
-	for _, s := range batch {
-		switch c.settle(s.save, web.Contain, func() {
-			c.called.Add(s)
-			c.queue.Wake()
-		}) {
+	var firsts []*submitting
+	for _, p := range batch {
+		switch settled, err := c.settle(p, func() { p.goTo(c.called, c.saveSettled) }); {
+		case err != nil:
+			c.fail(p, err)
 		case settled:
-			c.metrics.stages.Done(stages.Call, s.staged, 1)
-			firsts, saves = append(firsts, s), append(saves, s.save)
-		case failed:
-			go c.answerApart(s, c.await)
-		case unsettled:
+			c.metrics.stages.Done(stages.Call, p.staged, 1)
+			if saves = append(saves, p); p.first != nil {
+				firsts = append(firsts, p.first)
+			}
 		}
 	}
-	if len(firsts) == 0 {
-		return
+	switch {
+	case len(firsts) > 0:
+		c.save(saves, c.signInTime(firsts))
+	case len(saves) > 0:
+		c.save(saves, func() {})
 	}
-	judged := time.Now()
+}
+
+// signInTime returns what to call once the submissions are saved. If that takes too long, each waits on its own goroutine.
+func (c *Coordinator) signInTime(firsts []*submitting) (saved func()) {
+	sent := time.Now()
 	oldest := slices.MinFunc(firsts, func(a, b *submitting) int { return a.Arrived.Compare(b.Arrived) })
 	late := time.AfterFunc(time.Until(oldest.Arrived.Add(ledgerWait)), func() {
 		for _, s := range firsts { // One may have spent its time on a slow roll call, so each waits out its own.
 			go c.answerApart(s, c.await)
 		}
 	})
-	c.save(saves, func() {
-		if c.metrics.stages.Done(stages.Save, judged, len(firsts)); late.Stop() {
+	return func() {
+		if c.metrics.stages.Done(stages.Save, sent, len(firsts)); late.Stop() {
 			c.saved.Add(firsts...)
-			c.queue.Wake()
 		}
-	})
+	}
+}
+
+// fail ends a save that will not reach the ledger.
+func (c *Coordinator) fail(p *pending, err error) {
+	if c.submitted.end(p, ledger.Result{Err: err}); p.first != nil {
+		c.saved.Add(p.first)
+	}
 }
 
 // route reports whether a submission is for its batch to judge. If not, it sees to its answer. Only a challenge's first
@@ -183,6 +243,7 @@ func (c *Coordinator) beginAtOnce(s *submitting) bool {
 	if err != nil || p.shapes.intricate() {
 		return false
 	}
+	p.first = s
 	s.save = c.submitted.begin(p)
 	return s.save == p
 }
@@ -195,15 +256,23 @@ func (c *Coordinator) newPending(ctx context.Context, s *submitting) (*pending, 
 	return &pending{gathered: g, catalogRev: s.catalogRev, done: make(chan struct{})}, err
 }
 
-func (c *Coordinator) judge(batch ...*pending) {
-	cases := make([]record.Case, len(batch))
-	for i, p := range batch {
-		cases[i] = p.Case
+// judge decides a batch. Together, signatures are cheaper to check. It fails on a panic, or if an intricate check gets no
+// turn of its tenant's.
+func (c *Coordinator) judge(batch ...*pending) error {
+	decide := func() {
+		cases := make([]record.Case, len(batch))
+		for i, p := range batch {
+			cases[i] = p.Case
+		}
+		record.Decide(cases...)
+		for _, p := range batch {
+			p.proposed, p.retryHint = p.Record.Encode(), c.retryHint(p.Case)
+		}
 	}
-	record.Decide(cases...)
-	for _, p := range batch {
-		p.proposed, p.retryHint = p.Record.Encode(), c.retryHint(p.Case)
+	if p := batch[0]; p.shapes.intricate() {
+		return inTurn(context.Background(), c.turns, longTurnWait, accountOf(&p.Record.Challenge.Terms), timeJudging(p.shapes, decide))
 	}
+	return web.Contain(decide)
 }
 
 // save sends a judged batch to the ledger, and calls then once each has its result. It does not block.
