@@ -15,6 +15,11 @@ type Line[T any] struct {
 	coming  int           // turns that have begun, and have yet to reach it
 	order   []*waiting[T] // the next to be served is first
 	callers map[any]*waiting[T]
+
+	// Prompt is for work that already comes in batches, and gains nothing by waiting. It takes an idle core at once.
+	Prompt bool
+	// Hold lets work wait so long for a later turn of a busy queue, and so for a larger batch.
+	Hold time.Duration
 }
 
 // waiting is one caller's items in a line.
@@ -61,6 +66,8 @@ func (l *Line[T]) AddFor(caller any, items ...T) {
 	}
 	l.count += len(items)
 	switch {
+	case l.Prompt && l.count == len(items) && q.idle > 0:
+		q.beginOver(l)
 	case l.coming > 0:
 	case q.busy(now):
 		q.tickLater(now)
@@ -76,6 +83,10 @@ func (l *Line[T]) take() (work func(), units int) {
 	l.coming--
 	count := min(l.count, largestBatch)
 	if count == 0 {
+		return nil, 0
+	}
+	if now := time.Now(); count < largestBatch/2 && l.queue.busy(now) && l.longestWait(now) < l.Hold {
+		l.queue.tickLater(now)
 		return nil, 0
 	}
 	batch := make([]T, 0, count)

@@ -16,6 +16,8 @@ import (
 
 var Period = tune("PERIOD", 4*time.Millisecond)
 
+var Tune = tune
+
 func tune(name string, d time.Duration) time.Duration {
 	if v, err := time.ParseDuration(os.Getenv("T_" + name)); err == nil {
 		return v
@@ -41,7 +43,7 @@ type Queue struct {
 	yield  func(resume func())
 	load   meter.Meter
 	chores *Line[func()]
-	wake   chan bool // gives a turn to a loop, or with false ends one
+	wake   chan []line // gives a turn to a loop, or with nil ends one
 
 	mu    sync.Mutex
 	lines []line
@@ -63,11 +65,11 @@ type Queue struct {
 
 // New returns a queue for so many cores, which give way by calling yield. That is AfterPendingReads, except in tests.
 func New(cores int, yield func(resume func())) *Queue {
-	q := &Queue{cores: cores, idle: cores, yield: yield, wake: make(chan bool, 2*cores), next: newGate(), last: newGate()}
+	q := &Queue{cores: cores, idle: cores, yield: yield, wake: make(chan []line, 2*cores), next: newGate(), last: newGate()}
 	for range cores { // They last, since growing a new goroutine's stack costs as much as an ask.
 		go func() {
-			for <-q.wake {
-				q.takeTurn()
+			for lines := <-q.wake; lines != nil; lines = <-q.wake {
+				q.takeTurn(lines)
 			}
 		}()
 	}
@@ -82,7 +84,7 @@ func New(cores int, yield func(resume func())) *Queue {
 // Close ends the loops. Work that is added later may never be done.
 func (q *Queue) Close() {
 	for range q.cores {
-		q.wake <- false
+		q.wake <- nil
 	}
 }
 
@@ -136,20 +138,24 @@ func (q *Queue) tick() {
 
 // begin begins a turn, as soon as a core is free.
 func (q *Queue) begin() {
-	if q.owed = q.idle == 0; q.owed {
-		return
+	if q.owed = q.idle == 0; !q.owed {
+		q.beginOver(q.lines...)
 	}
-	q.idle--
-	for _, l := range q.lines {
-		l.expectTurn()
-	}
-	q.wake <- true
 }
 
-func (q *Queue) takeTurn() {
+// beginOver gives an idle core a turn over those lines.
+func (q *Queue) beginOver(lines ...line) {
+	q.idle--
+	for _, l := range lines {
+		l.expectTurn()
+	}
+	q.wake <- lines
+}
+
+func (q *Queue) takeTurn(lines []line) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, l := range q.lines {
+	for _, l := range lines {
 		batch, units := l.take()
 		if units == 0 {
 			continue
