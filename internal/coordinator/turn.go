@@ -52,9 +52,8 @@ func (c *Coordinator) addLines() {
 	c.asks = queue.NewLine(c.queue, 1, c.answerAsks)
 	c.preparations = queue.NewLine(c.queue, 1, c.answerPreparations)
 	c.saved = queue.NewLine(c.queue, 1, c.signVerdicts)
+	c.saved.Prompt = true
 	c.opened = queue.NewLine(c.queue, judging, c.judgeAll)
-	c.saved.Prompt = queue.Tune("PROMPT", 1) == 1
-	c.opened.Hold = queue.Tune("HOLD", 0)
 }
 
 // A submitting is a submission whose caller waits for its challenge's one verdict: the one already saved, or else the one

@@ -3,7 +3,7 @@ package queue
 import "time"
 
 // largestBatch is enough for nearly all that checking signatures together can gain.
-var largestBatch = int(tune("BATCH", 64))
+const largestBatch = 128
 
 // A Line holds one kind of work. The callers within it alternate, so a flood from one cannot hold up the others. Each
 // caller's work is taken in the order of its arrival.
@@ -18,8 +18,6 @@ type Line[T any] struct {
 
 	// Prompt is for work that already comes in batches, and gains nothing by waiting. It takes an idle core at once.
 	Prompt bool
-	// Hold lets work wait so long for a later turn of a busy queue, and so for a larger batch.
-	Hold time.Duration
 }
 
 // waiting is one caller's items in a line.
@@ -83,10 +81,6 @@ func (l *Line[T]) take() (work func(), units int) {
 	l.coming--
 	count := min(l.count, largestBatch)
 	if count == 0 {
-		return nil, 0
-	}
-	if now := time.Now(); count < largestBatch/2 && l.queue.busy(now) && l.longestWait(now) < l.Hold {
-		l.queue.tickLater(now)
 		return nil, 0
 	}
 	batch := make([]T, 0, count)

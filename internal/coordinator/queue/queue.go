@@ -7,25 +7,15 @@
 package queue
 
 import (
-	"os"
 	"sync"
 	"time"
 
 	"regioncheck/internal/base/meter"
 )
 
-var Period = tune("PERIOD", 4*time.Millisecond)
-
-var Tune = tune
-
-func tune(name string, d time.Duration) time.Duration {
-	if v, err := time.ParseDuration(os.Getenv("T_" + name)); err == nil {
-		return v
-	}
-	return d
-}
-
 const (
+	// period is the time between a busy queue's turns. A check waits for three of them, for half a period each on average.
+	period = 3 * time.Millisecond
 	// Turns keep to the period while the lines get over busyRate items a second, which is about 400 checks. That begins once
 	// they are busyItems ahead of that rate.
 	busyRate, busyItems = 2000, 64
@@ -112,7 +102,7 @@ func (q *Queue) tickLater(now time.Time) {
 	if q.ticking {
 		return
 	}
-	wait := max(q.ticked.Add(Period).Sub(now), 0)
+	wait := max(q.ticked.Add(period).Sub(now), 0)
 	q.ticking, q.ticked = true, now.Add(wait)
 	if q.timer == nil {
 		q.timer = time.AfterFunc(wait, q.tick)

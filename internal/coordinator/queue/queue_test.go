@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 )
 
 func atOnce(resume func()) { resume() }
@@ -21,30 +20,156 @@ func start(t *testing.T, cores int, yield func(resume func())) *Queue {
 	return q
 }
 
-func TestALittleWorkIsDoneByWhoeverBroughtIt(t *testing.T) {
-	q, done := start(t, 4, atOnce), 0
-	line := NewLine(q, 1, func(items []int) { done += len(items) })
-	line.Add(make([]int, backlog)...)
-	q.Run()
-	require.Equal(t, backlog, done)
+// hold takes a core until free is called.
+func hold(q *Queue) (free func()) {
+	freed := make(chan struct{})
+	go q.Do(func() { <-freed })
+	synctest.Wait()
+	return func() { close(freed) }
 }
 
-func TestWakeLeavesEvenALittleWorkToALoop(t *testing.T) {
+// flood keeps a queue busy for so long, with ten items a millisecond.
+func flood(line *Line[time.Time], span time.Duration) {
+	const gap = 101 * time.Microsecond
+	for range span / gap {
+		line.Add(time.Now())
+		time.Sleep(gap)
+	}
+}
+
+// A record is of the batches that a line's work has got.
+type record struct {
+	mu            sync.Mutex
+	done, largest int
+	longest       time.Duration
+}
+
+func (r *record) work(came []time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.done, r.largest, r.longest = r.done+len(came), max(r.largest, len(came)), max(r.longest, time.Since(came[0]))
+}
+
+func TestWorkWaitsForThePeriodOnlyUnderLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, done := start(t, 1, atOnce), make(chan int)
-		line := NewLine(q, 1, func(items []int) { done <- items[0] })
-		for i := range 3 {
-			line.Add(i)
-			q.Wake()
-			require.Equal(t, i, <-done)
-			synctest.Wait()
+		var light, heavy record
+		q := start(t, 2, atOnce)
+		lightLine, heavyLine := NewLine(q, 1, light.work), NewLine(q, 1, heavy.work)
+		trickle := func() {
+			for range 1000 {
+				lightLine.Add(time.Now())
+				time.Sleep(itemTime)
+			}
 		}
+		trickle()
+		flood(heavyLine, 1010*time.Millisecond)
+		time.Sleep(busyItems * itemTime)
+		trickle()
+		synctest.Wait()
+		require.Equal(t, []any{2000, 1, time.Duration(0)}, []any{light.done, light.largest, light.longest})
+		require.Equal(t, []int{10_000, 30}, []int{heavy.done, heavy.largest})
+		require.LessOrEqual(t, heavy.longest, period)
 	})
 }
 
-func TestABacklogIsSharedAmongTheCoresAndHoldsNoReader(t *testing.T) {
+func TestOneTurnTakesWorkThroughTheLaterLinesAndAPromptLineWaitsForNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const cores, count, each = 4, 400, time.Microsecond
+		var staged, prompt record
+		q := start(t, 2, atOnce)
+		var second *Line[time.Time]
+		first := NewLine(q, 1, func([]time.Time) { second.Add(time.Now()) })
+		second = NewLine(q, 1, staged.work)
+		promptLine := NewLine(q, 1, prompt.work)
+		promptLine.Prompt = true
+		for range 20 {
+			flood(first, 10*time.Millisecond)
+			promptLine.Add(time.Now())
+		}
+		time.Sleep(period)
+		synctest.Wait()
+		require.Greater(t, staged.done, 60)
+		require.Equal(t, 20, prompt.done)
+		require.Zero(t, staged.longest+prompt.longest)
+	})
+}
+
+// A socket has one item for each try while it is full.
+type socket struct {
+	full, quiet atomic.Bool
+	tries       atomic.Int32
+}
+
+func (s *socket) try() bool {
+	s.tries.Add(1)
+	return s.full.Load()
+}
+
+func TestASocketIsReadInTurnsOnlyWhileItAndTheQueueAreBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var others, own record
+		var s socket
+		q := start(t, 2, atOnce)
+		line, read, reader := NewLine(q, 1, others.work), NewLine(q, 1, own.work), q.NewReader(s.quiet.Store)
+		s.full.Store(true)
+		require.False(t, reader.Read(s.try) || reader.Read(s.try), "the queue is idle")
+
+		var flooding sync.WaitGroup
+		flooding.Go(func() { flood(line, time.Second) })
+		time.Sleep(100 * time.Millisecond)
+		require.False(t, reader.Read(s.try), "the socket has been silent")
+		for range 100 {
+			require.True(t, reader.Read(s.try))
+			require.True(t, s.quiet.Load())
+			read.Add(time.Now())
+		}
+		require.Equal(t, int32(100), s.tries.Load())
+
+		s.full.Store(false)
+		began := time.Now()
+		require.False(t, reader.Read(s.try))
+		require.Equal(t, patience*period, time.Since(began))
+		require.False(t, s.quiet.Load())
+		flooding.Wait()
+		time.Sleep(period)
+		synctest.Wait()
+		require.Equal(t, 100, own.done)
+		require.Zero(t, own.longest, "what is read belongs to that very turn")
+		require.LessOrEqual(t, others.longest, period)
+	})
+}
+
+func TestReadersThatHangDelayATurnByOnePeriodAtMost(t *testing.T) {
+	for leaves, most := range map[bool]time.Duration{true: period, false: 2 * period} {
+		synctest.Test(t, func(t *testing.T) {
+			var others record
+			q := start(t, 2, atOnce)
+			line := NewLine(q, 1, others.work)
+			var all sync.WaitGroup
+			for i := range 4 { // One of them passes every gate.
+				all.Go(func() {
+					reader := q.NewReader(func(bool) {})
+					time.Sleep(time.Duration(i) * period)
+					for range 50 {
+						if reader.Read(func() bool { return true }); leaves {
+							reader.Leave()
+						}
+						time.Sleep(7 * period / 2)
+					}
+				})
+			}
+			flood(line, 1010*time.Millisecond)
+			all.Wait()
+			time.Sleep(most)
+			synctest.Wait()
+			require.Equal(t, 10_000, others.done)
+			require.LessOrEqual(t, others.longest, most)
+		})
+	}
+}
+
+func TestABacklogIsSharedAmongTheCoresAndWaitsForNoPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cores, count, each = 4, 8 * largestBatch, time.Microsecond
 		q, began := start(t, cores, atOnce), time.Now()
 		var working, most atomic.Int32
 		var done sync.WaitGroup
@@ -58,11 +183,10 @@ func TestABacklogIsSharedAmongTheCoresAndHoldsNoReader(t *testing.T) {
 		})
 		done.Add(count)
 		line.Add(make([]int, count)...)
-		q.Run()
 		require.Zero(t, time.Since(began))
 		done.Wait()
 		require.EqualValues(t, cores, most.Load())
-		require.LessOrEqual(t, time.Since(began), (count/cores+largestBatch/2)*each)
+		require.LessOrEqual(t, time.Since(began), count/cores*each)
 	})
 }
 
@@ -71,13 +195,14 @@ func TestAFloodInOneLineDoesNotStopAnother(t *testing.T) {
 		q, flooded, before := start(t, 1, atOnce), 0, -1
 		flood := NewLine(q, 1, func(items []int) { flooded += len(items) })
 		other := NewLine(q, 4, func([]int) { before = flooded })
+		free := hold(q)
 		flood.Add(make([]int, 100*largestBatch)...)
 		other.Add(0)
-		require.Equal(t, 100*largestBatch+4, q.Reading().Arrived)
-		q.Run()
+		free()
 		synctest.Wait()
 		require.Equal(t, largestBatch, before)
-		require.Equal(t, 100*largestBatch+4, q.Reading().Served)
+		reading := q.Reading()
+		require.Equal(t, []int{100*largestBatch + 5, 100*largestBatch + 5}, []int{reading.Arrived, reading.Served})
 	})
 }
 
@@ -85,13 +210,14 @@ func TestAFloodFromOneCallerDoesNotHoldUpAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, done := start(t, 1, atOnce), []int{}
 		line := NewLine(q, 1, func(items []int) { done = append(done, items...) })
+		free := hold(q)
 		for i := range 100 * largestBatch {
 			line.AddFor("loud", i)
 		}
 		time.Sleep(time.Second)
 		line.AddFor("quiet", -1)
 		require.Equal(t, time.Second, q.Wait())
-		q.Run()
+		free()
 		synctest.Wait()
 		require.Len(t, done, 100*largestBatch+1)
 		require.Equal(t, largestBatch, slices.Index(done, -1))
@@ -109,9 +235,12 @@ func TestRequestsThatAreNotYetReadCountAsWaiting(t *testing.T) {
 			resume()
 		})
 		q.Do(func() { time.Sleep(slice) })
-		require.Zero(t, q.Wait(), "once may be a stall")
+		time.Sleep(unread)
 		synctest.Wait()
+		require.Zero(t, q.Wait(), "once may be a stall")
 		q.Do(func() { time.Sleep(slice) })
+		time.Sleep(unread)
+		synctest.Wait()
 		require.Equal(t, unread, q.Wait())
 		time.Sleep(2 * unread)
 		require.Zero(t, q.Wait())
@@ -128,30 +257,4 @@ func TestEveryCoreThatGivesWayResumes(t *testing.T) {
 		}()
 	}
 	require.Eventually(t, func() bool { return done.Load() == 20 }, time.Minute, time.Millisecond)
-}
-
-func TestThePaceHoldsWorkOnlyUnderLoad(t *testing.T) {
-	for gap, want := range map[time.Duration]int{2 * time.Millisecond: 1, 101 * time.Microsecond: 10} {
-		synctest.Test(t, func(t *testing.T) {
-			q, done, largest, longest := start(t, 2, atOnce), 0, 0, time.Duration(0)
-			var mu sync.Mutex
-			line := NewLine(q, 1, func(came []time.Time) {
-				mu.Lock()
-				defer mu.Unlock()
-				done, largest, longest = done+len(came), max(largest, len(came)), max(longest, time.Since(came[0]))
-			})
-			line.Pace = rate.NewLimiter(1000, 8)
-			for range 100 {
-				line.Add(time.Now())
-				q.Run()
-				time.Sleep(gap)
-			}
-			time.Sleep(time.Millisecond)
-			mu.Lock()
-			defer mu.Unlock()
-			require.Equal(t, []int{100, want}, []int{done, largest})
-			require.Equal(t, want == 1, longest == 0)
-			require.LessOrEqual(t, longest, time.Millisecond)
-		})
-	}
 }

@@ -33,7 +33,7 @@ func (q *Queue) NewReader(quiet func(bool)) *Reader { return &Reader{queue: q, q
 //
 // Read returns false if the socket or the queue is not busy. The caller then waits for the socket itself.
 func (r *Reader) Read(try func() bool) bool {
-	chatty := r.isQuiet || time.Since(r.asked) < patience*Period
+	chatty := r.isQuiet || time.Since(r.asked) < patience*period
 	r.asked = time.Now()
 	for tries := 0; chatty && tries < patience && r.awaitTurn(); tries++ {
 		if try() {

@@ -312,3 +312,21 @@ func TestAStreamThatHasEndedHoldsNoRefusalBack(t *testing.T) {
 	}()
 	require.Eventually(t, ended.Load, 20*time.Second, time.Millisecond)
 }
+
+func TestAStreamIsHeardInTurnsAndOnceTheyHaveEnded(t *testing.T) {
+	r := newStreamRig(t)
+	others := queue.NewLine(r.turns, 1, func([]int) {})
+	client := r.dial("")
+	for round := range 3 {
+		for i := range 50 {
+			others.Add(make([]int, 200)...)
+			client.send(fmt.Sprintf("submit %d {\"token\":%q}\n", i, strings.Repeat("x", i%10/9*3*socketBytes)))
+			require.EqualValues(t, i, (<-r.taken).id)
+		}
+		time.Sleep(200 * time.Millisecond)
+		client.send(fmt.Sprintf("ping %d\n", round))
+		answer, err := client.next()
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprintf("ok %d {}\n", round), answer)
+	}
+}
