@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
@@ -40,7 +41,9 @@ func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {
 	cancel()
 	unconnected := ledger.NewClient(nil, nil)
 	defer unconnected.Close()
-	s, err := (&node{metrics: prometheus.NewRegistry()}).newSupervisor(t.Context(), &parts{ledger: datedLedger{unconnected, roster.New(roster.Config{}).NoLater}})
+	turns := queue.New(1, queue.AfterPendingReads)
+	defer turns.Close()
+	s, err := (&node{metrics: prometheus.NewRegistry()}).newSupervisor(t.Context(), &parts{turns: turns, ledger: datedLedger{unconnected, roster.New(roster.Config{}).NoLater}})
 	require.NoError(t, err)
 	defer s.listener.Close()
 	mounted := s.routes(ended).Routes()

@@ -191,3 +191,17 @@ func TestAReplayedAnswerSaysNothingOfTheRoute(t *testing.T) {
 	require.Zero(t, f.Lag())
 	require.True(t, f.readCalls(), "the stream is used")
 }
+
+func TestWhileAnswersAreReadInTurnsACallIsRepeatedOnlyAfterOne(t *testing.T) {
+	r := newUDPRig(t)
+	f := r.fleet[0]
+	r.sweepInTurn(true)
+	r.call(v0)
+	r.sweepFor(2 * sweepEvery)
+	require.Len(t, r.calls[f], 1, "its answer may be waiting in the socket")
+	r.sweepInTurn(true)
+	require.Len(t, r.calls[f], 2)
+	r.sweepInTurn(false)
+	r.sweepFor(sweepEvery)
+	require.Len(t, r.calls[f], 3, "the timer has taken over")
+}

@@ -320,13 +320,13 @@ func TestAStreamIsHeardInTurnsAndOnceTheyHaveEnded(t *testing.T) {
 	for round := range 3 {
 		for i := range 50 {
 			others.Add(make([]int, 200)...)
-			client.send(fmt.Sprintf("submit %d {\"token\":%q}\n", i, strings.Repeat("x", i%10/9*3*socketBytes)))
-			require.EqualValues(t, i, (<-r.taken).id)
+			client.send(fmt.Sprintf("submit %d {\"token\":%q}\n", i+1, strings.Repeat("x", i%10/9*3*socketBytes)))
+			require.EqualValues(t, i+1, (<-r.taken).id)
 		}
 		time.Sleep(200 * time.Millisecond)
-		client.send(fmt.Sprintf("ping %d\n", round))
+		client.send(fmt.Sprintf("ping %d {}\n", round+1))
 		answer, err := client.next()
 		require.NoError(t, err)
-		require.Equal(t, fmt.Sprintf("ok %d {}\n", round), answer)
+		require.Equal(t, fmt.Sprintf("ok %d {}\n", round+1), answer)
 	}
 }
