@@ -111,7 +111,9 @@ func TestASocketIsReadInTurnsOnlyWhileItAndTheQueueAreBusy(t *testing.T) {
 		q := start(t, 2, atOnce)
 		line, read, reader := NewLine(q, 1, others.work), NewLine(q, 1, own.work), q.NewReader(s.quiet.Store)
 		s.full.Store(true)
-		require.False(t, reader.Read(s.try) || reader.Read(s.try), "the queue is idle")
+		for range 2 {
+			require.False(t, reader.Read(s.try), "the queue is idle")
+		}
 
 		var flooding sync.WaitGroup
 		flooding.Go(func() { flood(line, time.Second) })
