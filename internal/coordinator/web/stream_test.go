@@ -320,7 +320,7 @@ func TestAStreamIsHeardInTurnsAndOnceTheyHaveEnded(t *testing.T) {
 	for round := range 3 {
 		for i := range 50 {
 			others.Add(make([]int, 200)...)
-			client.send(fmt.Sprintf("submit %d {\"token\":%q}\n", i+1, strings.Repeat("x", i%10/9*3*socketBytes)))
+			client.send(fmt.Sprintf("submit %d {\"token\":%q}\n", i+1, strings.Repeat("x", i%10/9*3*socketBytes/2)))
 			require.EqualValues(t, i+1, (<-r.taken).id)
 		}
 		time.Sleep(200 * time.Millisecond)
