@@ -17,7 +17,6 @@ var refusalDetails = map[admit.Cause]string{
 	admit.Stalled:         "this coordinator has stalled, or waits for the ledger",
 	admit.LedgerBusy:      "the ledger is full",
 	admit.VerifiersBusy:   "the verifiers around this region are full",
-	admit.TooManyOut:      "too many of this tenant's challenges have not been submitted yet",
 }
 
 // place takes room on the verifiers that the prover will call.
@@ -67,7 +66,7 @@ func (c *Coordinator) refuse(refusal admit.Refusal, asks int) *api.Problem {
 		code = api.CodeSubjectLimit
 	}
 	problem := api.RetryLater(code, refusal.RetryAfter, refusalDetails[refusal.Cause])
-	problem.Everywhere = refusal.Cause == admit.LedgerBusy && !c.Ledger.Hindered() || refusal.Cause == admit.VerifiersBusy || refusal.Cause == admit.TooManyOut
+	problem.Everywhere = refusal.Cause == admit.LedgerBusy && !c.Ledger.Hindered() || refusal.Cause == admit.VerifiersBusy
 	return problem
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 )
@@ -24,7 +26,7 @@ func testACoordinatorThatStartsInARushHasABudgetBeforeAnyLoad(t *testing.T) {
 	save(t, busy, proposal(busy, "north", "ann"))
 	started := cluster.NewClient(identity.Coordinator)
 	for range 20 {
-		busy.Claim(credit.Claim{Demand: 5000, Arrived: 900, Served: 600, Wait: 3 * time.Second, Backlog: 2 * time.Second})
+		busy.Claim(credit.Claim{Demand: 5000, Arrived: 900, Served: 600, Open: 1800, Wait: 3 * time.Second, Backlog: 2 * time.Second})
 		time.Sleep(credit.Ledger.Step)
 	}
 	grant, fresh := started.Grant()
@@ -37,6 +39,48 @@ func testACoordinatorThatStartsInARushHasABudgetBeforeAnyLoad(t *testing.T) {
 	require.True(t, fresh)
 	assert.Zero(t, grant.Budget, "the rush is over")
 	assert.InEpsilon(t, 600, grant.Capacity, 0.1, "the next leader knows the capacity")
+}
+
+// rush claims as a coordinator does whose slow provers have yet to submit, and returns the dummies that it has saved.
+func rush(c *ledger.Client, span time.Duration) (dummies int) {
+	step := credit.Ledger.Step
+	for range span / step {
+		time.Sleep(step)
+		r := c.Load()
+		dummies += r.Dummies
+		c.Claim(credit.Claim{Demand: 2000, Served: float64(r.Dummies) / step.Seconds(), Out: 20000})
+	}
+	return dummies
+}
+
+func TestARehearsalFindsTheCapacityAndSavesNothing(t *testing.T) {
+	simtest.Test(t, testARehearsalFindsTheCapacityAndSavesNothing)
+}
+
+func testARehearsalFindsTheCapacityAndSavesNothing(t *testing.T) {
+	cluster := ledgertest.Start(t, 3)
+	c := cluster.Client()
+	cluster.Leader().Narrow(700_000) // which is two copies of 500 dummies
+	require.Positive(t, rush(c, 3*time.Second))
+	grant, _ := c.Grant()
+	assert.InDelta(t, 500, grant.Budget, 200)
+	assert.Zero(t, c.Verdicts())
+	assert.EqualValues(t, 1, save(t, c, proposal(c, "-", "")).Seq)
+}
+
+// Release 0.7.0 would misread a claim, and answer dummies without replicating them.
+func TestTheLeaderGrantsNothingUntilAnUpgradeIsFinished(t *testing.T) {
+	simtest.Test(t, testTheLeaderGrantsNothingUntilAnUpgradeIsFinished)
+}
+
+func testTheLeaderGrantsNothingUntilAnUpgradeIsFinished(t *testing.T) {
+	cluster := ledgertest.StartAt(t, 3, version.V3)
+	c := cluster.Client()
+	assert.Zero(t, rush(c, time.Second))
+	_, fresh := c.Grant()
+	assert.False(t, fresh)
+	cluster.Finish()
+	assert.Positive(t, rush(c, time.Second))
 }
 
 func TestARepeatGetsTheFirstVerdictWhole(t *testing.T) {

@@ -58,9 +58,8 @@ type Client struct {
 	time    leaderTime
 	// absences hold requests back.
 	absences absences
-	// verdicts is the leader's last count of them, and total follows that.
+	// verdicts is the leader's last count of them.
 	verdicts uint64
-	total    meter.Total
 }
 
 // A server is one address. Its fields are under the client's lock.
@@ -182,14 +181,10 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		return
 	}
 	if from == cmp.Or(relay, leader) {
-		if b.Cluster != c.cluster { // A restored ledger counts on from its backup.
-			c.total = meter.Total{}
-		}
 		c.cluster, c.verdicts = b.Cluster, b.Verdicts
 		c.time.hear(b.Clock)
 		c.absences.hearLeader(now, c.time)
 	}
-	c.total.Note(now, c.verdicts)
 	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Replicas) == 0 {
 		moved := !slices.Equal(b.View.Replicas, c.view.Replicas)
 		if c.view = b.View; moved {

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -131,20 +130,4 @@ func awaitVote(t *testing.T, cluster *ledgertest.Cluster, n *ledgertest.Node) {
 		}
 		return err
 	})
-}
-
-func TestAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
-	simtest.Test(t, testAClientLearnsWhatTheLedgerHasCarriedForOthers)
-}
-
-func testAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
-	cluster := ledgertest.Start(t, 3)
-	idle := cluster.NewClient(identity.Coordinator)
-	l := startLoad(t, cluster)
-	for range 3 {
-		time.Sleep(300 * time.Millisecond)
-		l.progress()
-	}
-	require.Eventually(t, func() bool { return idle.Load().Total > 0 }, ledgertest.Patience, 10*time.Millisecond)
-	l.stop()
 }

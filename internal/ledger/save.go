@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,6 +30,8 @@ const (
 	pressing = 15 * time.Second
 	// requestBytes is the size at which another request is started.
 	requestBytes = 16 << 10
+	// The mean size is of about meanOf saves.
+	meanOf = 32
 )
 
 // A batch is the proposals of one call.
@@ -61,6 +64,8 @@ type outbox struct {
 	waiting  fair.Queue[save]
 	starting bool // a sender is on its way to take them
 	window   window.Window
+	// saveBytes is the mean size of a save of late, and dummies how many have been saved since the last reading.
+	saveBytes, dummies int
 }
 
 // add needs the lock.
@@ -94,9 +99,9 @@ func (o *outbox) oldest(came time.Time) time.Time {
 func (c *Client) Load() meter.Reading {
 	r := c.admitted.Read(time.Now())
 	r.Backlog = c.outbox.backlog()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	r.Total = c.total.Rate()
+	c.outbox.mu.Lock()
+	defer c.outbox.mu.Unlock()
+	r.Dummies, c.outbox.dummies = c.outbox.dummies, 0
 	return r
 }
 
@@ -187,6 +192,7 @@ func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 		for _, s := range saves {
 			request = rpc.AppendSave(request, &s.proposals[s.index])
 		}
+		o.saveBytes = (meanOf*cmp.Or(o.saveBytes, len(request)/len(saves)) + len(request) + meanOf/2) / (meanOf + len(saves))
 	}
 	o.starting = false
 	o.window.Take(len(request))

@@ -19,7 +19,7 @@ type played struct {
 
 // claimOf is that of a user who admits what arrives.
 func claimOf(demand, arrived, served float64, wait time.Duration) Claim {
-	return Claim{Demand: demand, Admitted: arrived, Arrived: arrived, MeanArrived: arrived, Served: served, Wait: wait, Lag: 100 * ms}
+	return Claim{Demand: demand, Admitted: arrived, Arrived: arrived, MeanArrived: arrived, Served: served, Open: served * wait.Seconds(), Wait: wait, Lag: 100 * ms}
 }
 
 func behind(c Claim, backlog time.Duration) Claim {
@@ -108,7 +108,7 @@ func TestABurstThatPassesByItselfLowersNoCapacity(t *testing.T) {
 	for _, wait := range []time.Duration{30 * ms, 60 * ms, 90 * ms, 120 * ms, 120 * ms} {
 		p.play(p.Step, claimOf(2000, 2000, 500, wait), claimOf(2000, 2000, 500, wait))
 	}
-	require.Equal(t, draining, p.phase)
+	require.True(t, p.limited)
 	calm := claimOf(500, 500, 500, 2*ms)
 	g := p.play(2*p.Step, calm, calm)
 	assert.Greater(t, g.Capacity, 1950.0)
@@ -128,7 +128,7 @@ func TestABudgetIsDividedMaxMinFairly(t *testing.T) {
 }
 
 func TestAGrantCrossesTheWire(t *testing.T) {
-	sent, got := Grant{Budget: 0.5, Assured: 2, Capacity: 3, Proven: 4, Wait: 5, Floor: 6, Queueing: true}, Grant{}
+	sent, got := Grant{Budget: 0.5, Assured: 2, Capacity: 3, Dummies: 4, Wait: 5, Floor: 6, Overflowing: true, ceiling: 7, debt: 8}, Grant{}
 	r := codec.NewReader(Append(nil, &sent))
 	Read(&r, &got)
 	require.NoError(t, r.Close())

@@ -2,7 +2,7 @@
 // long their work waits. Its Bank sees them all, and grants each a share. It touches no socket or clock.
 //
 // The ledger's leader keeps a bank for all coordinators. Each coordinator keeps one for its cores, and one for its own
-// way to the ledger. journal/credits.md has the designs that came before.
+// way to the ledger. journal/counted-queue.md has the designs that were tried.
 package credit
 
 import (
@@ -11,27 +11,39 @@ import (
 	"time"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 )
+
+// FromLeader is the leader's bank. Claims were of another form before it, so until then each coordinator keeps its own.
+var FromLeader = version.Since(version.V4, "one budget of saves for all coordinators, and rehearsals of the ledger's capacity")
 
 // A Claim is one user's word on its load. Rates are a second.
 type Claim struct {
-	// Demand is the rate of asks, and Admitted that of the admitted ones whose work is due.
-	Demand, Admitted float64
-	// Arrived and Served are rates of work. MeanArrived is taken over the same longer time as Admitted.
-	Arrived, MeanArrived, Served float64
+	// Demand is the rate of asks, Taken that of the admitted ones, and Admitted that of those whose work is due.
+	Demand, Taken, Admitted float64
+	// Arrived is a rate of work, and MeanArrived the same over the longer time that Admitted is taken over.
+	Arrived, MeanArrived float64
+	// Served is the rate since its last claim, with dummies, and Open the work that has arrived and is not done.
+	Served, Open float64
+	// Out is how many more challenges it has issued than were submitted to it or abandoned, and Over how many fewer.
+	Out, Over float64
+	// Abandoning is the share of its challenges that is never submitted.
+	Abandoning float64
+	// Rated is how many checks a second the resource could serve, if it can tell.
+	Rated float64
 	// Wait is how long its work takes, and Backlog how long the oldest has been held back, which is a queue for certain.
 	Wait, Backlog time.Duration
 	// Lag is how long an admitted ask takes to become work.
 	Lag time.Duration
 	// The rest is from its last grant. A new leader starts from it.
-	capacity float64
-	floor    time.Duration
-	limited  bool
+	capacity, ceiling, debt float64
+	floor                   time.Duration
+	limited                 bool
 }
 
 // After returns the claim of a user whose last grant was the given one.
 func (c Claim) After(last Grant) Claim {
-	c.capacity = last.Capacity
+	c.capacity, c.ceiling, c.debt = last.Capacity, last.ceiling, last.debt
 	c.floor = last.Floor
 	c.limited = last.Budget > 0
 	return c
@@ -43,12 +55,16 @@ type Grant struct {
 	Budget float64
 	// Assured is what modest tenants share, in asks a second, while the budget is cut to work off the others' queue.
 	Assured float64
-	// Capacity is the work a second that the whole resource is known to serve, and Proven the user's part of that.
-	Capacity, Proven float64
+	// Capacity is the work a second that the whole resource is known to serve.
+	Capacity float64
+	// Dummies is how many the user is to send in a second, so that the resource shows what it can serve.
+	Dummies float64
 	// Wait is that of all users, and Floor the part of it that is taken for delay.
 	Wait, Floor time.Duration
-	// Queueing says that the wait has lately risen, or is being worked off.
-	Queueing bool
+	// Overflowing is the bank's.
+	Overflowing bool
+	// These are the forecast's, for the next leader.
+	ceiling, debt float64
 }
 
 // Level divides a budget max-min fairly. Those who ask for less than the level get all of it, and the others get the level.
@@ -78,11 +94,12 @@ const perUnit = 1000
 const mostRate, longestTime = 1e9, time.Hour
 
 func (c *Claim) fields() ([]*float64, []*time.Duration, *bool) {
-	return []*float64{&c.Demand, &c.Admitted, &c.Arrived, &c.MeanArrived, &c.Served, &c.capacity}, []*time.Duration{&c.Wait, &c.Backlog, &c.Lag, &c.floor}, &c.limited
+	return []*float64{&c.Demand, &c.Taken, &c.Admitted, &c.Arrived, &c.MeanArrived, &c.Served, &c.Open, &c.Out, &c.Over, &c.Abandoning, &c.capacity, &c.ceiling, &c.debt},
+		[]*time.Duration{&c.Wait, &c.Backlog, &c.Lag, &c.floor}, &c.limited
 }
 
 func (g *Grant) fields() ([]*float64, []*time.Duration, *bool) {
-	return []*float64{&g.Budget, &g.Assured, &g.Capacity, &g.Proven}, []*time.Duration{&g.Wait, &g.Floor}, &g.Queueing
+	return []*float64{&g.Budget, &g.Assured, &g.Capacity, &g.Dummies, &g.ceiling, &g.debt}, []*time.Duration{&g.Wait, &g.Floor}, &g.Overflowing
 }
 
 // A Message is a *Claim or a *Grant.

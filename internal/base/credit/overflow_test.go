@@ -14,7 +14,11 @@ func TestAWaitIsLimitedAtOnceIfTheResourceOverflows(t *testing.T) {
 		for ; now < 5*time.Second; now += b.Step {
 			b.Claim(now, 1, claim)
 		}
-		b.Overflowing, claim.Served, claim.Wait = overflowing, 200, 300*ms
+		b.Overflowing, claim.Served, claim.Open, claim.Wait = overflowing, 200, 60, 300*ms
+		for range rateSteps - 1 { // A rate of service is a mean of the last steps.
+			assert.Equal(t, overflowing, b.Claim(now, 1, claim).Budget > 0)
+			now += b.Step
+		}
 		for ; now < 10*time.Second; now += b.Step {
 			g := b.Claim(now, 1, claim)
 			assert.Equal(t, overflowing, g.Budget > 0 && g.Budget < 200)

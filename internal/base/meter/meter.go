@@ -14,8 +14,10 @@ type Reading struct {
 	Wait time.Duration
 	// Busy is the share of its capacity in use, or 0 if it cannot tell.
 	Busy float64
-	// Total is how much it serves a second, counting what others send it, or 0 if it cannot tell.
-	Total float64
+	// Open is how much work has arrived and is not done.
+	Open int
+	// Dummies is how much it has served besides, since the last reading, only to show its capacity.
+	Dummies int
 	// Backlog is how long the oldest work that has not been sent to it has been held back.
 	Backlog time.Duration
 	// Silent is how long work has waited with none served.
@@ -65,6 +67,7 @@ func (m *Meter) Read(now time.Time) Reading {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := m.reading
+	r.Open = m.open
 	if r.Span = now.Sub(m.since); m.open > 0 {
 		r.Silent = now.Sub(m.movedAt)
 	}

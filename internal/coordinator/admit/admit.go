@@ -1,11 +1,10 @@
 // Package admit decides which asks a coordinator takes on. It touches no socket or clock.
 //
 // The ledger, the coordinator's cores and each verifier grant it a budget, or set no limit. A limiter divides each budget
-// fairly between tenants. A challenge also reserves its save, until it is submitted or has expired.
+// fairly between tenants. Challenges that are out count too, as work that is still to come.
 package admit
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -27,7 +26,6 @@ const (
 	Stalled         Cause = "stalled" // the ledger or the cores serve nothing, perhaps only for this coordinator
 	LedgerBusy      Cause = "ledger"
 	VerifiersBusy   Cause = "verifiers"
-	TooManyOut      Cause = "unsubmitted" // the tenant has more challenges out than the ledger is known to save in time
 )
 
 // Refusal is the answer to an ask. The zero value admits it.
@@ -61,6 +59,8 @@ type Config struct {
 	// Now is the time since any fixed moment.
 	Now           func() time.Duration
 	Cores, Ledger func() meter.Reading
+	// CheckCost is the work of a whole check, in the units of Cores.
+	CheckCost float64
 	// Leader may be nil. The coordinator then judges the ledger by itself.
 	Leader Leader
 	// RepeatRate is the most that Repeat allows one address in a second.
@@ -74,8 +74,7 @@ type Controller struct {
 	mu        sync.Mutex
 	subjects  *subjects
 	repeats   repeats
-	out       outstanding
-	ledger    *queued
+	out       *outstanding
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
 	lag       time.Duration // from an ask to its submission
@@ -83,12 +82,13 @@ type Controller struct {
 
 // New returns a controller with every limiter open.
 func New(cfg Config) *Controller {
-	ledger := &queued{read: cfg.Ledger, leader: cfg.Leader, bank: credit.NewBank(credit.Ledger)}
-	cores := &queued{read: cfg.Cores, bank: credit.NewBank(credit.Cores)}
+	out := &outstanding{tabs: map[string]*tab{}}
+	ledger := &queued{read: cfg.Ledger, leader: cfg.Leader, bank: credit.NewBank(credit.Ledger), out: out}
+	cores := &queued{read: cfg.Cores, bank: credit.NewBank(credit.Cores), out: out, checkCost: cfg.CheckCost}
 	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
-		own:    []*limiter{newLimiter(LedgerBusy, ledger, renewEvery), newLimiter(CoordinatorBusy, cores, renewEvery)},
-		ledger: ledger, out: outstanding{tabs: map[string]*tab{}},
+		own: []*limiter{newLimiter(LedgerBusy, ledger, renewEvery), newLimiter(CoordinatorBusy, cores, renewEvery)},
+		out: out,
 	}
 }
 
@@ -96,7 +96,7 @@ func New(cfg Config) *Controller {
 func (c *Controller) Full(tenant string, asks int) Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	refusal := cmp.Or(c.refusalOf(c.now(), tenant, c.own, false), c.tooManyOut(c.now(), tenant))
+	refusal := c.refusalOf(c.now(), tenant, c.own, false)
 	if refusal.Refused() {
 		for _, l := range c.own {
 			l.account(tenant).asked += asks
@@ -115,18 +115,8 @@ func (c *Controller) Admit(tenant, subject string, subjectRate float64) Refusal 
 	if wait := c.subjects.take(now, tenant, subject, subjectRate); wait > 0 {
 		return refuse(SubjectLimit, wait)
 	}
-	if r := c.tooManyOut(now, tenant); r.Refused() {
-		return r
-	}
 	// A batch that Full let in may overdraw. Otherwise every batch would be decoded, for the sake of its first few asks.
 	return c.take(now, tenant, c.own, true)
-}
-
-func (c *Controller) tooManyOut(now time.Duration, tenant string) Refusal {
-	if c.out.hasRoom(now, tenant, c.own[0].Grant, c.ledger.total) {
-		return Refusal{}
-	}
-	return refuse(TooManyOut, 0)
 }
 
 // Submitted notes how long after its ask a tenant's check was first submitted.

@@ -190,6 +190,7 @@ func TestMemoryDoesNotGrowWithPastTenants(t *testing.T) {
 		tenant := strconv.Itoa(i / 100)
 		require.False(t, c.Admit(tenant, strconv.Itoa(i), 200).Refused())
 		Place(c, tenant, full)
+		c.Submitted(tenant, 0)
 	}
 	require.Less(t, len(c.own[0].accounts), 30)
 	require.Less(t, len(c.verifiers[full[0]].accounts), 30)

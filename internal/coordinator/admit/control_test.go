@@ -34,14 +34,18 @@ func afterARush(t *testing.T) *rushed {
 // play asks 10,000 times a second, and waits for the checks that are submitted.
 func (r *rushed) play(span time.Duration, submit bool) (admitted int) {
 	var due []time.Duration
+	entered := 0
 	for end := r.at + span; r.at < end || len(due) > 0; r.at += ms / 10 {
 		if r.at < end && !r.take(r.at, "tenant", r.own, false).Refused() {
 			if admitted++; submit {
 				due = append(due, r.at+100*ms)
 			}
 		}
-		if r.at%(ms/2) == 0 && len(due) > 0 && due[0] <= r.at {
+		for ; entered < len(due) && due[entered] <= r.at; entered++ {
 			r.ledger.Enter(instant(r.at), 1)
+		}
+		if r.at%(ms/2) == 0 && entered > 0 {
+			entered--
 			r.ledger.Leave(instant(r.at), 1, r.at-due[0])
 			due = due[1:]
 		}

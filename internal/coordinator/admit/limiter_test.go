@@ -85,6 +85,25 @@ func TestALinkThatNarrowsIsFollowed(t *testing.T) {
 	assert.Less(t, large.p99(18, 26), 300*ms)
 }
 
+// The model's link drops nothing, so its leader cannot tell that it is full.
+func TestAFallThatLosesNoPacketsIsRefusedInTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		s       sim
+		load    float64
+		longest time.Duration
+	}{
+		"to a third": {sim{link: 12000, narrowed: 4000}, 11400, 2 * time.Second},
+		"to a tenth": {sim{link: 6000, narrowed: 600}, 3000, 4 * time.Second},
+	} {
+		s := c.s
+		s.patient = true
+		large, small := s.beside(steady(0, 20, c.load))
+		assert.Less(t, large.longest(), c.longest, name)
+		assert.Greater(t, (sum(large.verdicts, 4, 20)+sum(small.verdicts, 4, 20))/16, 0.95*s.narrowed, name)
+		assert.Less(t, large.p99(12, 20), 300*ms, name)
+	}
+}
+
 func TestLoadThatMovesToOtherCoordinatorsIsNoRush(t *testing.T) {
 	s := sim{
 		link: 20000, coordinators: 4, distance: 45 * ms, coldTrips: 6, patient: true,

@@ -1,59 +1,93 @@
 package admit
 
 import (
-	"strconv"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/meter"
 )
 
-// issue asks at a rate for some seconds, and returns how many challenges it got. It submits none.
-func issue(c *Controller, now *time.Duration, tenant string, rate, seconds int) (issued int) {
-	for i := range rate * seconds {
-		*now += time.Second / time.Duration(rate)
-		if !c.Full(tenant, 1).Refused() && !c.Admit(tenant, strconv.Itoa(i), 200).Refused() {
-			Place(c, tenant, []Verifier{})
-			issued++
-		}
+// longest is the longest time from a submission to its verdict.
+func (f *flow) longest() time.Duration { return slices.Max(slices.Concat(f.delays[:]...)) }
+
+func TestARushOfSlowProversIsHeldToWhatCanBeServed(t *testing.T) {
+	for name, s := range map[string]sim{
+		"a thin link":     {link: 600, coordinators: 2, hold: 10 * time.Second},
+		"a wider one":     {link: 2000, coordinators: 1, hold: 10 * time.Second},
+		"a far ledger":    {link: 2000, distance: 80 * ms, hold: 3 * time.Second},
+		"a new leader":    {link: 2000, hold: 10 * time.Second, pauses: []span{{3 * time.Second, 400 * ms}}},
+		"one core":        {cores: 1500, coordinators: 1, hold: 10 * time.Second},
+		"submitted apart": {link: 2000, coordinators: 2, hold: 10 * time.Second, apart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			large, small := s.beside([][2]float64{{0, 0}, {1, 5000}, {25, 5000}, {25, 0}, {35, 0}})
+			served := (sum(large.good, 0, 25) + sum(small.good, 0, 25)) / 25 / (s.link + s.cores)
+			t.Logf("served %.2f of the capacity, longest wait %v", served, large.longest())
+			assert.Less(t, large.longest(), 2*time.Second)
+			assert.Equal(t, sum(large.admitted, 0, 25), sum(large.good, 0, 25), "a check that got a challenge finishes")
+			assert.Greater(t, served, 0.95)
+			assert.Greater(t, small.admittedShare(0, 35), 0.99)
+			assert.Equal(t, 1.0, small.admittedShare(26, 35))
+			assert.Zero(t, s.elections)
+		})
 	}
-	return issued
 }
 
-func TestARushOfSlowProversIsHeldToWhatTheLedgerCanSave(t *testing.T) {
-	s := sim{link: 2000, coordinators: 1, hold: 10 * time.Second}
+func TestASuddenLoadThatFitsIsNotRefusedForItsUnsubmittedChallenges(t *testing.T) {
+	t.Parallel()
+	for _, s := range []sim{{}, {link: 24000, cores: 12000, distance: 24 * ms}} {
+		s.coordinators, s.hold = 2, 8*time.Second
+		large, _ := s.beside(steady(0, 15, 18000))
+		assert.Equal(t, 1.0, large.admittedShare(0, 15))
+	}
+}
+
+func TestSlowProversCannotOutlastTheirChallengesUntilAnUpgradeIsFinished(t *testing.T) {
+	s := sim{link: 2000, coordinators: 1, hold: 10 * time.Second, ungranted: true}
 	large, _ := s.beside([][2]float64{{0, 0}, {1, 5000}, {30, 5000}})
 	t.Log(large.admitted[:30], large.p99(0, 41))
 	assert.Less(t, large.p99(0, 41), api.ChallengeLife-s.hold*3/2, "a check that got a challenge finishes in its life")
 }
 
-func TestOnlyTheTenantWithTooManyChallengesOutIsHeldBack(t *testing.T) {
-	c, now := stopped()
-	assert.Equal(t, leastOut, issue(c, now, "slow", leastOut/5, 5))
-	assert.InDelta(t, 2*leastRush+api.MaxBatch, issue(c, now, "slow", 5000, 2), 2)
-	assert.Equal(t, 5000, issue(c, now, "other", 5000, 1))
-	for range leastOut {
-		c.Submitted("slow", 5*time.Second)
+func TestOnlySlowProversCauseARehearsal(t *testing.T) {
+	for hold, rehearsed := range map[time.Duration]bool{0: false, 300 * ms: false, 3 * time.Second: true} {
+		s := sim{link: 30000, hold: hold}
+		s.beside([][2]float64{{0, 100}, {1, 100}, {2, 1000}, {4, 1000}, {6, 12000}, {8, 12000}})
+		assert.Equal(t, rehearsed, s.dummies > 0, hold)
+		assert.Less(t, s.dummies, 2*12000, "it ends once the demand has been served")
 	}
-	assert.Equal(t, 5000, issue(c, now, "slow", 5000, 1), "its challenges have come back")
-}
-
-func TestATenantWithManyChallengesOutGetsWhatTheLedgerHasSaved(t *testing.T) {
-	c, now := stopped()
-	c.own[0].resource = fixed{Proven: 4000}
-	assert.Equal(t, 100_000, issue(c, now, "slow", 5000, 20))
 }
 
 func TestChallengesThatAreNeverSubmittedDoNotHoldATenantBackForGood(t *testing.T) {
+	s := sim{link: 1000, coordinators: 1, abandoned: 1}
+	large, _ := s.beside(steady(0, 63, 2000))
+	t.Log(large.admitted)
+	assert.Equal(t, 1.0, large.admittedShare(58, 63))
+}
+
+// issue gives a tenant challenges at a rate, and submits none.
+func issue(c *Controller, now *time.Duration, tenant string, rate, seconds int) {
+	for range rate * seconds {
+		*now += time.Second / time.Duration(rate)
+		Place(c, tenant, []Verifier{})
+	}
+}
+
+func TestOneBurstOfLapsedChallengesExcusesOnlyAsManyAgain(t *testing.T) {
+	const burst = 5000
 	c, now := stopped()
-	issue(c, now, "leaves", 2000, 65)
-	assert.Equal(t, 2000*90, issue(c, now, "leaves", 2000, 90))
+	issue(c, now, "slow", burst, 1)
+	issue(c, now, "slow", 1, int(lifeSeconds)+1)
+	issue(c, now, "slow", 10000, 10)
+	assert.GreaterOrEqual(t, c.out.out, 100_000-burst)
 	*now += api.ChallengeLife
 	issue(c, now, "other", 1, 1)
-	assert.NotContains(t, c.out.tabs, "leaves")
+	assert.NotContains(t, c.out.tabs, "slow")
+	assert.Equal(t, 1, c.out.out)
 }
 
 func TestChallengesThatLapseDoNotMakeALongerRouteRefuseAsks(t *testing.T) {
@@ -72,22 +106,6 @@ func TestASuddenLoadIsNotRefusedForChallengesThatWillNotComeBackHere(t *testing.
 	}
 }
 
-func TestOneBurstOfLapsedChallengesRaisesTheBoundOnlyByItsSize(t *testing.T) {
-	const burst = 5000
-	c, now := stopped()
-	issue(c, now, "slow", burst, 1)
-	issue(c, now, "slow", 1, int(lifeSeconds)+1)
-	assert.Less(t, issue(c, now, "slow", 10000, 10), leastOut+2*burst)
-}
-
-func TestSavesThatTheLedgerWasMakingAlreadyAreNotTakenForATenants(t *testing.T) {
-	c, now := stopped()
-	c.ledger.read = func() meter.Reading { return meter.Reading{Total: 10000} }
-	issue(c, now, "other", 1, int(lifeSeconds)+1)
-	assert.Less(t, issue(c, now, "slow", 10000, 10), leastOut+10*leastRush)
-}
-
-// A client hedges at most one ask in twenty, and drops the challenge that comes second.
 func TestAHedgedAsksLoserReleasesItsSaveWithinTwoSeconds(t *testing.T) {
 	c, now := stopped()
 	reserved := func() int {

@@ -13,6 +13,9 @@ const reconnectTrips, longestReconnect = 4, 250 * time.Millisecond
 // Now and then a save waits for a few writes in a row. On slow disks that is a long pause, which a light load can sit out.
 const upkeepWrites = 3
 
+// lightLoad is the most work that such a load piles up in a pause.
+const lightLoad = 150
+
 // afterStall is how long the leader may take to hear of the present from most coordinators.
 const afterStall = 400 * ms
 
@@ -31,6 +34,9 @@ type queued struct {
 	read   func() meter.Reading
 	leader Leader // may be nil
 	bank   *credit.Bank
+	out    *outstanding
+	// checkCost is the work of one check, if the readings say how busy the resource is.
+	checkCost float64
 
 	claim             credit.Claim
 	claimedAt         time.Duration
@@ -38,12 +44,13 @@ type queued struct {
 	silent, waryUntil time.Duration
 	piledUp           int     // work that has arrived since any was served
 	due               float64 // admitted asks a second whose work would be arriving now
-	total             float64 // work a second that it serves, whoever sends it
+	worked            float64 // work a second, over about the time that Busy is taken over
+	taken             int     // asks since the last claim
 }
 
 func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
 	credit.Smooth(&q.due, float64(u.taken)/u.span.Seconds(), u.span, u.lag)
-	if now-q.claimedAt >= q.bank.Step {
+	if q.taken += u.taken; now-q.claimedAt >= q.bank.Step {
 		q.measure(now, u)
 		q.claimedAt = now
 		q.own = q.bank.Claim(now, 0, q.claim.After(q.own))
@@ -62,7 +69,7 @@ func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
 // longestSilence is how long the resource may serve nothing before it counts as stalled.
 func (q *queued) longestSilence() time.Duration {
 	more := min(reconnectTrips*min(q.own.Floor, q.own.Wait), longestReconnect)
-	if q.piledUp <= leastRush {
+	if q.piledUp <= lightLoad {
 		more = max(more, min(upkeepWrites*q.claim.Wait, credit.LongestBacklog-credit.LongestPause))
 	}
 	return credit.LongestPause + more
@@ -84,7 +91,6 @@ func (q *queued) choose(now time.Duration) credit.Grant {
 func (q *queued) measure(now time.Duration, u use) {
 	r, c := q.read(), &q.claim
 	q.silent = r.Silent
-	q.total = r.Total
 	q.piledUp = r.Arrived
 	switch {
 	case r.Served > 0 && r.Span > 0:
@@ -93,14 +99,24 @@ func (q *queued) measure(now time.Duration, u use) {
 		credit.Smooth(&c.Admitted, q.due, r.Span, long)
 		credit.Smooth(&c.MeanArrived, arrived, r.Span, long)
 		credit.Smooth(&c.Arrived, arrived, r.Span, 100*ms)
-		credit.Smooth(&c.Served, float64(r.Served)/r.Span.Seconds(), r.Span, 200*ms)
-	case r.Silent > c.Wait+q.bank.Long/2 && r.Arrived > leastRush: // On a thin link a flood would pile up before the next answer.
+		if r.Busy > 0 && q.checkCost > 0 {
+			credit.Smooth(&q.worked, float64(r.Served)/r.Span.Seconds(), r.Span, 400*ms)
+			c.Rated = q.worked / r.Busy / q.checkCost
+		}
+	case r.Silent > c.Wait+q.bank.Long/2 && r.Arrived > lightLoad: // On a thin link a flood would pile up before the next answer.
 		c.Wait = r.Silent
 	case r.Silent == 0 && max(r.Span, now-q.claimedAt) > credit.Life: // It is idle.
 		*c = credit.Claim{}
 		q.own.Budget = 0
 	}
-	c.Demand = u.demand
+	span := (now - q.claimedAt).Seconds()
+	q.out.advance(now)
+	c.Demand, c.Taken, q.taken = u.demand, float64(q.taken)/span, 0
+	c.Served, c.Open = float64(r.Served+r.Dummies)/span, float64(r.Open)
+	if q.bank.Kind == credit.Cores { // Requests that lie unread in the kernel show only in the wait.
+		c.Open = max(c.Open, c.Served*c.Wait.Seconds())
+	}
+	c.Out, c.Over, c.Abandoning = float64(max(q.out.out, 0)), float64(max(-q.out.out, 0)), q.out.abandoning
 	c.Backlog = r.Backlog
 	c.Lag = u.lag
 }

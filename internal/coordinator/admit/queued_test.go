@@ -16,12 +16,20 @@ type alone struct {
 	now time.Duration
 }
 
-func newAlone() *alone { return &alone{queued: queued{bank: credit.NewBank(credit.Ledger)}} }
+func newAlone() *alone {
+	return &alone{queued: queued{bank: credit.NewBank(credit.Ledger), out: new(outstanding)}}
+}
+
+// withOpen adds the work that is open behind such a wait.
+func withOpen(r meter.Reading) meter.Reading {
+	r.Open = int(float64(r.Arrived) * r.Wait.Seconds() / r.Span.Seconds())
+	return r
+}
 
 // play repeats one step's reading for a time, and returns the last grant.
 func (a *alone) play(span time.Duration, demand float64, r meter.Reading) (g credit.Grant, stalled bool) {
 	r.Span = a.bank.Step
-	a.read = func() meter.Reading { return r }
+	a.read = func() meter.Reading { return withOpen(r) }
 	for range span / r.Span {
 		a.now += r.Span
 		g, stalled = a.grant(a.now, use{span: r.Span, demand: demand, taken: r.Arrived})
@@ -51,7 +59,7 @@ func TestTheBudgetAfterAStallStartsFromWhatWasSaved(t *testing.T) {
 }
 
 func limiterAlone(cause Cause, kind credit.Kind, read func() meter.Reading) *limiter {
-	return newLimiter(cause, &queued{read: read, bank: credit.NewBank(kind)}, renewEvery)
+	return newLimiter(cause, &queued{read: read, bank: credit.NewBank(kind), out: new(outstanding)}, renewEvery)
 }
 
 // quietLedger returns a limiter that has carried 50 asks a second, and a function that gives it its next reading.
@@ -59,7 +67,7 @@ func limiterAlone(cause Cause, kind credit.Kind, read func() meter.Reading) *lim
 func quietLedger() (*limiter, func(admitted int, r meter.Reading)) {
 	var now time.Duration
 	var reading meter.Reading
-	l := limiterAlone(LedgerBusy, credit.Ledger, func() meter.Reading { return reading })
+	l := limiterAlone(LedgerBusy, credit.Ledger, func() meter.Reading { return withOpen(reading) })
 	read := func(admitted int, r meter.Reading) {
 		now, reading, l.taken = now+r.Span, r, admitted
 		l.account("northline").asked += admitted
@@ -91,7 +99,9 @@ func TestARushIsRefusedAtItsFirstLongWait(t *testing.T) {
 
 func TestABurstThatPassesByItselfLeavesNoBudget(t *testing.T) {
 	var wait time.Duration
-	l := limiterAlone(CoordinatorBusy, credit.Cores, func() meter.Reading { return meter.Reading{Span: 25 * ms, Arrived: 1000, Served: 500, Wait: wait} })
+	l := limiterAlone(CoordinatorBusy, credit.Cores, func() meter.Reading {
+		return withOpen(meter.Reading{Span: 25 * ms, Arrived: 1000, Served: 500, Wait: wait})
+	})
 	limited := false
 	for i, next := range []time.Duration{0, 25 * ms, 40 * ms, 45 * ms, 60 * ms, 60 * ms, 50 * ms, 0} {
 		wait, l.taken, l.account("northline").asked = next, 300, 300
@@ -100,4 +110,22 @@ func TestABurstThatPassesByItselfLeavesNoBudget(t *testing.T) {
 	}
 	assert.True(t, limited)
 	assert.Zero(t, l.Budget)
+}
+
+func TestALightLoadSitsOutTheUpkeepOfSlowDisks(t *testing.T) {
+	for name, c := range map[string]struct {
+		usual, silent time.Duration
+		piledUp       int
+		stalled       bool
+	}{
+		"slow disks":       {300 * ms, 1200 * ms, 40, false},
+		"that have hung":   {300 * ms, 1600 * ms, 50, true},
+		"and a heavy load": {300 * ms, 1200 * ms, 1000, true},
+		"quick disks":      {5 * ms, 800 * ms, 30, true},
+	} {
+		a := newAlone()
+		a.play(time.Second, 40, meter.Reading{Arrived: 2, Served: 2, Wait: c.usual})
+		_, stalled := a.play(a.bank.Step, 40, meter.Reading{Arrived: c.piledUp, Silent: c.silent})
+		assert.Equal(t, c.stalled, stalled, name)
+	}
 }

@@ -140,6 +140,9 @@ type site struct {
 	sim                  *sim
 	granted              credit.Grant
 	claimedAt, grantedAt time.Duration
+	rehearsal            window.Rehearsal
+	dummiesSaved         int     // since the last reading
+	busy                 float64 // the share of its cores that is in use
 }
 
 // Claim crosses to the leader and back by the connection of the saves.
@@ -150,6 +153,7 @@ func (c *site) Claim(claim credit.Claim) {
 		if s.during(s.pauses) || s.ungranted {
 			return
 		}
+		s.bank.Rehearses = true
 		grant := s.bank.Claim(s.now, uint64(slices.Index(s.sites, c)), claim)
 		s.cross(&c.down, s.distance/4, true, func() { c.granted, c.grantedAt = grant, s.now })
 	})
@@ -277,7 +281,7 @@ type sim struct {
 	abandoned float64
 	// If apart is set, all asks go to the first coordinator, and all submissions to the last.
 	apart bool
-	// ungranted is a ledger at cluster version 1, whose leader answers no claim.
+	// ungranted is a ledger in the middle of an upgrade, whose leader answers no claim.
 	ungranted bool
 	bank      *credit.Bank
 	out, back pipe // between the leader and its followers
@@ -288,9 +292,8 @@ type sim struct {
 	wire      line
 	sent      []func()        // for each save that has reached the link, what becomes of it if the leader changes
 	queued    []time.Duration // the link's queue, tick by tick
-	saved     uint64
-	total     meter.Total
 	elections int
+	dummies   int
 	elected   []span
 	pausedAt  time.Duration
 	requests  int
@@ -320,12 +323,19 @@ func (s *sim) run() {
 	for range s.coordinators {
 		c := &site{sim: s}
 		c.Controller = New(Config{
-			Leader: c,
-			Now:    func() time.Duration { return s.now },
-			Cores:  func() meter.Reading { return c.cores.Read(s.clock()) },
+			Leader:    c,
+			Now:       func() time.Duration { return s.now },
+			CheckCost: 1 / askCost,
+			Cores: func() meter.Reading {
+				r := c.cores.Read(s.clock())
+				if s.cores > 0 {
+					r.Busy = c.busy
+				}
+				return r
+			},
 			Ledger: func() meter.Reading {
 				r := c.ledger.Read(s.clock())
-				if r.Total = s.total.Rate(); len(c.unsent) > 0 {
+				if r.Dummies, c.dummiesSaved = c.dummiesSaved, 0; len(c.unsent) > 0 {
 					r.Backlog = s.now - c.unsent[0].came
 				}
 				return r
@@ -376,18 +386,20 @@ func (s *sim) work() {
 	for i, m := range s.fleet {
 		m.advance((s.now+time.Duration(17*i)*tick)%beat.Interval == 0, s.rng)
 	}
-	s.total.Note(s.clock(), s.saved)
 	paused := s.during(s.pauses)
 	for _, c := range s.sites {
 		if s.now-c.claimedAt >= 400*ms {
 			c.Claim(credit.Claim{}) // as an idle client does
 		}
 		if !s.during(s.coreStalls) {
-			c.submissions.serve(c.asks.serve(s.inATick(s.cores)))
+			work := s.inATick(s.cores)
+			left := c.submissions.serve(c.asks.serve(work))
+			credit.Smooth(&c.busy, (work-left)/(max(s.cores, 1)*tick.Seconds()), tick, 400*ms)
 		}
 		for ; !paused && len(c.unsent) > 0 && (s.noWindow || c.window.Room() > 0); c.unsent = c.unsent[1:] {
 			s.send(c, c.unsent[0])
 		}
+		s.rehearse(c, paused)
 	}
 	if paused {
 		for _, lost := range slices.Backward(s.sent[len(s.sent)-len(s.wire.jobs):]) {
@@ -492,13 +504,11 @@ func (s *sim) submit(k *check) {
 	})
 }
 
-// send takes a save to the leader, over the ledger's link to a follower, and back.
 func (s *sim) send(c *site, k save) {
-	cost, sent, hop, detour := 1.0, s.clock(), s.distance/4, s.detourOf(c)
+	cost, sent := 1.0, s.clock()
 	if k.saved {
 		cost = 0.2 // It reaches the leader, and goes no further.
 	}
-	c.window.Take(saveBytes)
 	answer := func() {
 		c.window.Answer(sent, s.clock(), saveBytes, int(cost)*saveBytes)
 		c.ledger.Leave(s.clock(), int(cost), s.now-k.came)
@@ -508,14 +518,38 @@ func (s *sim) send(c *site, k save) {
 			k.verdicts[second]++
 			k.delays[second] = append(k.delays[second], s.now-k.submitted)
 		}
-		if !k.saved {
-			k.saved, s.saved = true, s.saved+1
-		}
+		k.saved = true
 	}
-	s.cross(&c.up, hop+detour, false, func() {
+	s.carry(c, cost, answer, func() { c.unsent = slices.Insert(c.unsent, 0, k) })
+}
+
+func (s *sim) rehearse(c *site, paused bool) {
+	g, fresh := c.Grant()
+	if paused || !fresh {
+		g.Dummies = 0
+	}
+	for range c.rehearsal.Due(s.clock(), g.Dummies, saveBytes, &c.window) {
+		s.sendDummy(c)
+	}
+}
+
+func (s *sim) sendDummy(c *site) {
+	sent := s.clock()
+	s.dummies++
+	s.carry(c, 1, func() {
+		c.window.Answer(sent, s.clock(), saveBytes, saveBytes)
+		c.dummiesSaved++
+	}, func() {})
+}
+
+// carry takes a request to the leader, over the ledger's link to a follower, and back, unless the leader changes and it is lost.
+func (s *sim) carry(c *site, cost float64, answer, lost func()) {
+	hop := s.distance / 4
+	c.window.Take(saveBytes)
+	s.cross(&c.up, hop+s.detourOf(c), false, func() {
 		s.sent = append(s.sent, func() {
 			c.window.Drop(saveBytes)
-			c.unsent = slices.Insert(c.unsent, 0, k)
+			lost()
 		})
 		s.wire.jobs = append(s.wire.jobs, job{cost, s.now, func() {
 			s.cross(&s.out, hop, true, func() {

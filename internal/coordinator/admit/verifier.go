@@ -20,6 +20,8 @@ const (
 	settlesIn = 1500 * ms
 	// From nearlyFull on, a budget is about right. It then follows a rise of the capacity slowly, since most rises pass.
 	nearlyFull = 0.8
+	// A verifier that refusing makes no less busy is given so many times what it serves.
+	growth = 1.25
 	// The means are out of date once a verifier with room serves less than this share of them.
 	outdatedBelow = 0.5
 	// These are the weights of one beat in the budget: as a rule, and for a fall and a rise when nearly full.
@@ -96,7 +98,7 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 		}
 		capacity = served
 	case !turnsAway && !lately && now-s.turnedAt >= settlesIn: // Refusing has made it no less busy, and it serves everyone.
-		capacity = rush * served
+		capacity = growth * served
 	}
 	share, weight := max(capacity*s.own/s.all, credit.LeastBudget), usualWeight
 	switch {

@@ -71,12 +71,14 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note, join
 func countSaves(entries []*raftpb.Entry) (count int) {
 	for _, e := range entries {
 		command, _ := entry.DecodeCommand(entry.Unconfirmed(e.GetData()))
-		for rest := command.Payload; e.GetType() == raftpb.EntryNormal && command.Kind.SetsAside(); count++ {
-			_, size, err := command.Kind.NextProposal(rest)
+		for rest := command.Payload; e.GetType() == raftpb.EntryNormal && command.Kind.SetsAside(); {
+			p, size, err := command.Kind.NextProposal(rest)
 			if err != nil {
 				break
 			}
-			rest = rest[size:]
+			if rest = rest[size:]; !p.IsDummy() {
+				count++
+			}
 		}
 	}
 	return count

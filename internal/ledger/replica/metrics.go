@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/wire"
 )
 
 const metricPrefix = "regioncheck_ledger_"
@@ -113,7 +114,7 @@ func (m *metrics) count(results []entry.Result) {
 			first++
 		case r.Err == nil:
 			repeated++
-		case errors.Is(r.Err, entry.ErrExpired):
+		case errors.Is(r.Err, entry.ErrExpired) && r.Saved.ID != wire.ChallengeID{}: // A dummy has no challenge.
 			expired++
 		}
 	}
