@@ -122,9 +122,10 @@ type Conn struct {
 	reader *bufio.Reader
 	known  *version.Known
 
-	mu     sync.Mutex
-	buffer *bufio.Writer
-	pace   pace
+	mu      sync.Mutex
+	buffer  *bufio.Writer
+	pace    pace
+	renewal renewal
 
 	queueMu sync.Mutex
 	// The backlog has saves and entries. All else overtakes them, so that heartbeats, votes and claims wait only for the socket.
@@ -226,6 +227,9 @@ func (c *Conn) Write(frames ...Frame) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only once Write will too
+	if c.renewal.due(time.Now(), func() path { return pathOf(c.conn) }) {
+		renewBBR(c.conn)
+	}
 	for _, f := range frames {
 		// The buffer keeps its first error for Flush.
 		_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer(), c.known.Active()))

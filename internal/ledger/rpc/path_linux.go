@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +32,28 @@ func limitResending(conn net.Conn) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(writeTimeout.Milliseconds())) // fails only once Write will too
 	})
 }
+
+// renewBBR starts BBR afresh, if the connection uses it.
+func renewBBR(conn net.Conn) {
+	onSocket(conn, func(fd int) {
+		if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" && mayChooseBBR() {
+			_ = restartBBR(fd) // it affects only speed
+		}
+	})
+}
+
+// restartBBR goes by way of Reno, since choosing the algorithm that is in use does nothing.
+func restartBBR(fd int) error {
+	return errors.Join(
+		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"),
+		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"))
+}
+
+// mayChooseBBR tries it on a spare socket. Where only the administrator may, a connection would be left with Reno.
+var mayChooseBBR = sync.OnceValue(func() bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	return err == nil && errors.Join(restartBBR(fd), unix.Close(fd)) == nil
+})
 
 func pathOf(conn net.Conn) (p path) {
 	onSocket(conn, func(fd int) {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -36,4 +37,31 @@ func TestAConnectionEndsIfWhatItSendsIsLost(t *testing.T) {
 	require.NoError(t, conn.Write(Frame{Kind: KindPing, Payload: padding}))
 	_, err := conn.Read()
 	require.ErrorIs(t, err, unix.ETIMEDOUT)
+}
+
+func TestARenewedConnectionHasAFreshBBR(t *testing.T) {
+	t.Parallel()
+	if !mayChooseBBR() {
+		t.Skip("this host does not allow BBR")
+	}
+	sender, receiver := connectedPair(t)
+	onSocket(sender, func(fd int) { require.NoError(t, restartBBR(fd)) })
+	bandwidth := func() (known uint32) {
+		onSocket(sender, func(fd int) {
+			info, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+			require.NoError(t, err)
+			require.NotZero(t, info.Min_rtt, "it is BBR")
+			known = info.Bw_lo | info.Bw_hi
+		})
+		return known
+	}
+	for bandwidth() == 0 {
+		_, err := sender.Write(padding)
+		require.NoError(t, err)
+		_, err = io.ReadFull(receiver, make([]byte, len(padding)))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return unacknowledged(sender) == 0 }, time.Minute, time.Millisecond)
+	}
+	renewBBR(sender)
+	require.Zero(t, bandwidth())
 }

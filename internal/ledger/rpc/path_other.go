@@ -6,6 +6,8 @@ import "net"
 
 func pathOf(net.Conn) path { return path{} }
 
+func renewBBR(net.Conn) {}
+
 func limitUnsent(net.Conn) {}
 
 func limitResending(net.Conn) {}
