@@ -75,12 +75,14 @@ func (n *Node) holds(at entry.Position) bool {
 	return err == nil && term == at.Term
 }
 
-// excludes reports whether this log can never come to hold an entry that a peer has committed.
+// excludes reports whether this log can never come to hold an entry that a peer has committed, which knows of the given history.
 // Of two logs that conflict, at least the longer or the later can tell.
-func (n *Node) excludes(theirs fingerprint) bool {
+func (n *Node) excludes(theirs fingerprint, known entry.History) bool {
 	switch {
 	case theirs.Index == 0 || n.cfg.skipConflicts:
 		return false
+	case theirs.Index > n.final() && known == n.durable.History():
+		return false // This log's force has committed, under a leader that kept more. Raft replaces the rest.
 	case theirs.Index > n.final():
 		// This log ends in a force that never committed, on a clock that was ahead. It would win an election.
 		return n.durable.History().Replaces(theirs.History()) && !n.holds(theirs.Position) &&

@@ -76,8 +76,12 @@ func (n *Node) keepsUp(name string, ticks int) (ok bool) {
 // commitKnownMembership applies a membership that a peer has applied. Without it, a learner
 // that missed its promotion could hold the only log that may win an election.
 func (n *Node) commitKnownMembership() {
-	if n.couldCommit(n.known.At) {
-		n.commitUpTo(n.known.At.Index)
+	at := n.known.At
+	if n.crossing(n.state.Term) && !slices.Contains(n.membership.Voters(), n.cfg.Name) {
+		at = n.fingerprint(n.confirmed()).Position // The force may have gone on without that entry, and keeps these.
+	}
+	if n.couldCommit(at) {
+		n.commitUpTo(at.Index)
 	}
 }
 

@@ -76,7 +76,7 @@ func (n *Node) Receive(from string, m Message) {
 	case m.kind == kindStale:
 		n.askForToken(p)
 	case m.kind == kindRefuse && m.nonce != n.run: // it is of an earlier run's log
-	case m.kind == kindRefuse || n.excludes(m.standing.final) || n.usedTermTwice(m.standing):
+	case m.kind == kindRefuse || n.excludes(m.standing.final, m.view.History) || n.usedTermTwice(m.standing):
 		n.refuse(p, m)
 	case m.kind == kindAsk:
 		n.meet(p, m)
