@@ -27,7 +27,7 @@ Only the last was built. The others were reasoned about.
 | Have a coordinator decide, as for spares | It needs a coordinator, a look every 5 s, and a second opinion of who is alive |
 | **Keep it a Raft voter, and drop its votes and acknowledgements** | Built. Raft's quorums are only ever narrowed, so its own proofs stand |
 
-`consensus/suspension.go` has the four rules and the argument. What shaped them:
+`consensus/suspension.go` has the rules and the argument. What shaped them:
 
 - **A suspension binds when it is appended.** If it bound when applied, the leader and the suspended voter could commit it and later entries between them. The leader's old disk and the third replica would then go on without those.
 - **A reinstatement binds when it is applied, and any log that has it unapplied makes a start wait for all.** The active voters commit it, so one good disk among them always shows it.
@@ -51,7 +51,7 @@ and the end of the epoch is what prevents a second verdict then.
 
 ## Wrong guesses
 
-| Guess | What showed it wrong | Now |
+| Guess | What showed it wrong | Fix |
 |---|---|---|
 | A hung disk shows in an answer, as a log that is ahead of what is written | 5 of some 3,000 seeds of the zone simulation. The disk hung on a write with no entries, and was then sent none | The replica says that it has stalled |
 | A suspension can be a change of members like any other | 13 tests of forces. A force refuses a log from before the last change, which every suspended survivor has. A client also knew a second founding by its first membership | Both look past suspensions |
@@ -67,29 +67,8 @@ and the end of the epoch is what prevents a second verdict then.
 
 ## Three losses, one cause
 
-This is the third tester's argument. It has not been built or model-checked.
-
-Recovery is safe because a round hears the leader, which then drops the earlier run's acknowledgements, or else learns of a term that ends that leader.
-**A suspended leader can commit though no round has heard it.** That is the cause of all three losses, and no fix has removed it. Each only helps the news of a restart to reach that leader
-second hand, as a later generation. So safety now rests on a chain: every active voter has met every run that the leader counts, one of them remembers it, the next run therefore outbids it,
-and nobody acknowledges until the leader has heard so. The second and third losses were the same broken link. The tester found no other, but that link still takes a different argument
-for each way in which a run can recover. No random seed found any of the three, so more seeds say little about a fourth.
-
-| A stricter rule | Does it end the family? |
-|---|---|
-| A suspended leader commits only its own reinstatement | No. That entry can itself commit on a forgotten acknowledgement. The leader then counts itself, while a start that saw no reinstatement does without it |
-| It drops an acknowledgement after some time | No. A pause outlasts any time |
-| It drops a peer's acknowledgements on hearing of any other run, earlier or later | It mends the second and third, but the news still has to come second hand |
-| **It takes no proposal until its reinstatement is applied, and commits only after a recount** | Yes, by the argument below. It costs a round trip, once in such a term |
-| A suspended voter never leads | Yes: every leader that can commit is then heard. But it may have the only whole log, so an active voter would have to fetch a log from a replica that does not lead |
-
-The recount is the one that elections already have. Once a quorum has acknowledged, the leader asks each of them again with a fresh nonce, and commits only if the same runs answer.
-At the moment that it asked, all of those runs were alive and held the entry. So a later run of any of them asks after that moment, and hears one that forgot nothing.
-That answer covers the entry, and shows the reinstatement if there is one, so the round waits for the leader as well. A voter outside that quorum has acknowledged nothing later,
-since the leader has appended nothing later. No step needs a clock, or an order among runs.
-
-**The next round of work should build the recount,** then delete `mayCountEarlierRun` and the exception in `closeRound`, and keep the three scripted tests.
-The random faults should also learn to elect a suspended voter and put disks back under it, and should find all three losses with the guards off.
+**A suspended leader could commit though no round had heard it.** The fixes in the table above only helped the news of a restart to reach it. They are gone:
+[such a leader now commits nothing](suspended-leader.md).
 
 ## Results
 

@@ -1,6 +1,7 @@
-# Three replicas elect nobody after operations with suspensions
+# Three replicas elected nobody after operations with suspensions
 
-- **Found by** a long run of the simulation of operations with suspensions. **Open.** Nothing is lost.
-- **Shows:** after a force under faults, all three replicas run and wait for no answer. One has the whole log, and nobody is elected.
-- **Cause:** not traced.
-- **Test:** `go test ./internal/ledger/consensus -run TestRandomSuspensions/operations_on_1 -first-seed 22880 -seeds 40`, at seed 22898.
+- **Found by** seed 22898 of the simulation of operations with suspensions, at fd569c64. **Fixed.** Nothing was lost.
+- **Showed:** after a force under faults, all three replicas ran and waited for no answer. One had the whole log, and nobody was elected.
+- **Cause:** damage had set that replica's commit index back to before its promotion, so it took itself for a learner. It would have applied the known view's entry, but that was a suspension which the force had given up.
+- **Fix:** in a force's term, a replica with no vote applies what its peers are known to have committed. The force keeps those entries anyway.
+- **Test:** `TestTheBestLogOfAForceAppliesItsOwnPromotion`.

@@ -20,6 +20,6 @@ That run was at 048b8e3f, and played every simulation on 8,960 seeds from 20000 
 
 | Seed | Simulation | Result |
 |---|---|---|
-| 28083 | Forces, five replicas | A replica of the ledger's own history is told to give up its data. 0.7.0 does the same |
-| 26508, 27403, 28789 | Forces | Service did not return |
-| 28210 | Operations with suspensions | Service did not return |
+| 28083 | Forces, five replicas | [A replica of the ledger's own history is told to give up its data](shut-out-by-its-own-force.md) |
+| 26508, 27403, 28789 | Forces | [Service did not return](forces-in-a-row-stop-the-ledger.md) |
+| 28210 | Operations with suspensions | [Service did not return](given-up-replica-holds-up-a-start.md) |
