@@ -241,3 +241,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 ## 0.8.0
 
 - [The earlier testers' scripts, before 0.8.0](testers-scripts-0.8.0.md)
+- [A suspended leader commits nothing](suspended-leader.md)
