@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// Every carryStep, the share of checks that may not carry rises by carryFall if the cores or the ledger are under
-	// carryPressure or more, and otherwise falls by carryRise. The shares are in thousandths.
+	// Every carryStep, the share of checks that may not carry rises by carryFall if admission limits asks for the sake
+	// of the cores or the ledger, and otherwise falls by carryRise. The shares are in thousandths. A mere wait is no reason:
+	// what is not carried is then refused by verifiers.
 	carryStep            = 50 * time.Millisecond
-	carryPressure        = 1
-	carryFall, carryRise = 20, 20
+	carryFall, carryRise = 10, 20
 )
 
 // carrying decides which checks' passes allow carried answers: all while there is room for them, and else ever fewer. To
@@ -31,11 +31,11 @@ type carrying struct {
 	next time.Time
 }
 
-func (s *carrying) allows(now time.Time, pressure func() float64) bool {
+func (s *carrying) allows(now time.Time, full func() bool) bool {
 	if s.mu.TryLock() {
 		if late := now.Sub(s.next); late >= 0 {
 			change := int64(carryFall)
-			if pressure() < carryPressure {
+			if !full() {
 				change = -carryRise * int64(1+min(late, time.Minute)/carryStep)
 			}
 			s.barred.Store(min(max(s.barred.Load()+change, 0), 1000))
@@ -50,11 +50,11 @@ func (s *carrying) allows(now time.Time, pressure func() float64) bool {
 // reports are evidence, and one bad answer costs all that are carried.
 func (c *Coordinator) mayCarry(terms *challenge.Terms) bool {
 	return !isServer(terms.Context) && record.MayCarry(terms) && record.CarryFeature.On(c.Catalog.Snapshot().Version()) &&
-		c.carrying.allows(time.Now(), c.pressure)
+		c.carrying.allows(time.Now(), c.limited)
 }
 
-func (c *Coordinator) pressure() float64 {
-	return max(c.admission.Load(admit.CoordinatorBusy).Pressure, c.admission.Load(admit.LedgerBusy).Pressure)
+func (c *Coordinator) limited() bool {
+	return c.admission.Load(admit.CoordinatorBusy).Budget > 0 || c.admission.Load(admit.LedgerBusy).Budget > 0
 }
 
 // acceptCarried gives a record the format that its reports need.

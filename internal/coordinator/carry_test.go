@@ -79,8 +79,8 @@ func TestAWatchedServersCarriedReportHasABadSignature(t *testing.T) {
 func TestEverFewerChecksMayCarryWhileThereIsNoRoom(t *testing.T) {
 	var s carrying
 	now := time.Now()
-	allowedAfter := func(span time.Duration, pressure float64) (count int) {
-		allows := func() bool { return s.allows(now, func() float64 { return pressure }) }
+	allowedAfter := func(span time.Duration, full bool) (count int) {
+		allows := func() bool { return s.allows(now, func() bool { return full }) }
 		for end := now.Add(span); now.Before(end); now = now.Add(time.Millisecond) {
 			allows()
 		}
@@ -91,9 +91,9 @@ func TestEverFewerChecksMayCarryWhileThereIsNoRoom(t *testing.T) {
 		}
 		return count
 	}
-	assert.Equal(t, 1000, allowedAfter(time.Second, carryPressure/2.0))
-	assert.InDelta(t, 600, allowedAfter(time.Second, carryPressure), 150)
-	assert.Zero(t, allowedAfter(2*time.Second, carryPressure))
+	assert.Equal(t, 1000, allowedAfter(time.Second, false))
+	assert.InDelta(t, 800, allowedAfter(time.Second, true), 150)
+	assert.Zero(t, allowedAfter(5*time.Second, true))
 	now = now.Add(10 * time.Second)
-	assert.Equal(t, 1000, allowedAfter(0, 0))
+	assert.Equal(t, 1000, allowedAfter(0, false))
 }

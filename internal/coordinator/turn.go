@@ -37,10 +37,13 @@ const ledgerWait = 1500 * time.Millisecond
 // opening and judging are the work of a submission's first two stages, in asks.
 const opening, judging = 1, 3
 
+// Carried answers make judging cost judgingCarried. So few such checks make a batch, which then takes about a period.
+const judgingCarried, carriedBatch = 12, 8
+
 // lines are where checks wait for their next stage.
 type lines struct {
 	asks, preparations, submissions *queue.Line[web.Call]
-	opened, called                  *queue.Line[*pending]
+	opened, carried, called         *queue.Line[*pending]
 	saved                           *queue.Line[*submitting]
 }
 
@@ -54,6 +57,8 @@ func (c *Coordinator) addLines() {
 	c.saved = queue.NewLine(c.queue, 1, c.signVerdicts)
 	c.saved.Prompt = true
 	c.opened = queue.NewLine(c.queue, judging, c.judgeAll)
+	c.carried = queue.NewLine(c.queue, judgingCarried, c.judgeAll)
+	c.carried.Batch = carriedBatch
 }
 
 // A submitting is a submission whose caller waits for its challenge's one verdict: the one already saved, or else the one
@@ -112,7 +117,11 @@ func (c *Coordinator) callRolls(batch ...*pending) {
 	}
 	c.Roster.Call(rolls...)
 	for _, p := range batch {
-		p.goTo(c.opened, c.judgeAll)
+		if p.Record.Format() == record.CarriedFormat {
+			p.goTo(c.carried, c.judgeAll)
+		} else {
+			p.goTo(c.opened, c.judgeAll)
+		}
 	}
 }
 

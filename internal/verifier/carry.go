@@ -14,6 +14,8 @@ import (
 const (
 	// carryLoad is the load that a verifier keeps to by carrying. The rest is for bursts.
 	carryLoad = 0.75
+	// roomyLoad is the most that beats tell of a load which carrying could lower. Coordinators raise a limit quickly under it.
+	roomyLoad = 0.7
 	// Under leastCarryLoad, a debt comes of a burst or a hiccup that will pass by itself.
 	leastCarryLoad = 0.5
 	// A P-256 key's answers are carried at a smaller debt, since they save four times as much for the same bytes.
@@ -39,6 +41,18 @@ func (l *load) tooBusyToCheck(form sig.Form) bool {
 		limit = p256Debt
 	}
 	return l.alwaysCarry || l.debt.owed > limit && l.busy() > leastCarryLoad
+}
+
+// neededCores is longCores if all answers were carried that may be, taking an exchange that is checked for two that are not.
+func (l *load) neededCores() float64 {
+	return l.longCores * (l.reportRate + 1) / (l.reportRate + l.optionalRate + 1)
+}
+
+// toldBusy leaves out the work that carrying would save. A verifier that holds itself at carryLoad would otherwise look nearly
+// full at any load, and a limit on it would never be lifted. Up to roomyLoad that work counts, so the picker still spreads it.
+func (l *load) toldBusy() float64 {
+	workers := float64(l.workers)
+	return max(l.neededCores()/workers, min(l.longCores/workers, roomyLoad))
 }
 
 // leaveUnchecked takes the answers fastest first. If the first two are valid, the second is the bound.

@@ -64,16 +64,20 @@ func TestAVerifierCarriesOnlyWhatKeepsItFromFallingBehind(t *testing.T) {
 			if l.tooBusyToCheck(form) {
 				counts[kind], cost = counts[kind]+1, carried
 			}
+			if l.reported(ms); cost != carried {
+				l.optional++
+			}
 			l.work(cost)
 		}
 		return counts[0] * 10 / float64(rate*(10-phonesInTen)), counts[1] * 10 / float64(rate*phonesInTen)
 	}
 	for _, c := range []struct {
-		rate          int
-		edwards, p256 float64
-	}{{6000, 0, 0}, {9000, 0, 0.52}, {18000, 0.64, 1}, {30000, 1, 1}, {6000, 0, 0}} {
+		rate                int
+		edwards, p256, told float64
+	}{{6000, 0, 0, 0.64}, {9000, 0, 0.52, roomyLoad}, {18000, 0.64, 1, roomyLoad}, {30000, 1, 1, 0.9}, {6000, 0, 0, 0.64}} {
 		edwardsShare, p256Share := run(c.rate, 2)
 		assert.InDeltaSlice(t, []float64{c.edwards, c.p256}, []float64{edwardsShare, p256Share}, 0.08, "at %d a second", c.rate)
+		assert.InDelta(t, c.told, l.toldBusy(), 0.02, "at %d a second", c.rate)
 	}
 	run(1000, 2)
 	l.work(15 * ms)

@@ -328,6 +328,8 @@ func (e *engine) conclude(out *outbox) bool {
 		a, id := x.account, x.pass.Challenge
 		if x.outcome.status == wire.Unchecked {
 			x.outcome.shelved = a.shelf.put(&x.carried)
+		} else if x.mayCarry && x.outcome.status == wire.Measured {
+			e.load.optional++
 		}
 		if !x.silent {
 			a.sendReport(x.peer, id, &x.outcome, out)

@@ -57,14 +57,15 @@ type load struct {
 	stepped          time.Duration
 	worked           time.Duration
 	packets, reports int
+	optional         int     // reports whose answers were checked, and might have been carried
 	unserved         float64 // the wait for a core, summed over time, in seconds squared
 
 	cores      float64 // at work
 	packetRate float64 // a second
 	starved    float64 // how long packets have been waiting for a core, in seconds, at the average moment
 	// These are smoothed over the settling time.
-	longCores, reportRate float64
-	lasting               time.Duration // how long an exchange takes
+	longCores, reportRate, optionalRate float64
+	lasting                             time.Duration // how long an exchange takes
 
 	// These are smoothed over usualMemory. The rate is of reports.
 	usualCores, usualRate float64
@@ -113,6 +114,7 @@ func (l *load) advance(now time.Duration) {
 	smooth(&l.packetRate, float64(l.packets), memory)
 	smooth(&l.longCores, l.worked.Seconds(), l.settling())
 	smooth(&l.reportRate, float64(l.reports), l.settling())
+	smooth(&l.optionalRate, float64(l.optional), l.settling())
 	smooth(&l.starved, l.unserved, starvedMemory)
 	for _, s := range l.shares {
 		smooth(&s.begunRate, float64(s.begun), l.settling())
@@ -123,7 +125,7 @@ func (l *load) advance(now time.Duration) {
 	if l.busy() < saturated {
 		l.roomAt = now
 	}
-	l.stepped, l.worked, l.packets, l.reports, l.unserved = now, 0, 0, 0, 0
+	l.stepped, l.worked, l.packets, l.reports, l.optional, l.unserved = now, 0, 0, 0, 0, 0
 }
 
 // busy returns the share of its capacity that is in use.
@@ -134,7 +136,7 @@ func (l *load) busy() float64 { return l.cores / float64(l.workers) }
 // avoids it, but no ask is refused for it, which would not get it a core.
 func (l *load) steadyBusy(s *share) float64 {
 	behind := min(1, l.starved/behindWait.Seconds())
-	return max(l.fullness(s, l.longCores/float64(l.workers)), beat.Starved*behind*behind)
+	return max(l.fullness(s, l.toldBusy()), beat.Starved*behind*behind)
 }
 
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
@@ -149,7 +151,7 @@ func (l *load) period() time.Duration {
 
 // ration returns how many exchanges a second a cell may begin, while hellos wait so long to be read.
 func (l *load) ration(s *share, waited time.Duration) float64 {
-	capacity := l.reportRate / l.longCores * float64(l.workers)
+	capacity := l.reportRate / l.neededCores() * float64(l.workers)
 	whole := max(leastRation, capacity*(1+float64(targetWait-waited)/float64(l.settling())))
 	return l.fairPart(s, whole, (*share).asks)
 }

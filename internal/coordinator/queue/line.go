@@ -18,6 +18,8 @@ type Line[T any] struct {
 
 	// Prompt is for work that already comes in batches, and gains nothing by waiting. It takes an idle core at once.
 	Prompt bool
+	// Batch is the most items that one core takes at a time. Lower it for items so costly that a backlog should spread sooner.
+	Batch int
 }
 
 // waiting is one caller's items in a line.
@@ -37,7 +39,7 @@ type line interface {
 // NewLine adds a line, which a turn reaches after the earlier ones. Its items cost so many units each, of about one ask or
 // 30 µs. Its work must not block. Add all lines before any work.
 func NewLine[T any](q *Queue, cost int, work func([]T)) *Line[T] {
-	l := &Line[T]{queue: q, cost: cost, work: work, callers: map[any]*waiting[T]{}}
+	l := &Line[T]{queue: q, cost: cost, work: work, Batch: largestBatch, callers: map[any]*waiting[T]{}}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.lines = append(q.lines, l)
@@ -79,7 +81,7 @@ func (l *Line[T]) expectTurn() { l.coming++ }
 
 func (l *Line[T]) take() (work func(), units int) {
 	l.coming--
-	count := min(l.count, largestBatch)
+	count := min(l.count, l.Batch)
 	if count == 0 {
 		return nil, 0
 	}
@@ -95,7 +97,7 @@ func (l *Line[T]) take() (work func(), units int) {
 			delete(l.callers, w.caller)
 		}
 	}
-	if l.count > l.coming*largestBatch { // A backlog never waits for the period.
+	if l.count > l.coming*l.Batch { // A backlog never waits for the period.
 		l.queue.begin()
 	}
 	return func() { l.work(batch) }, count * l.cost

@@ -192,6 +192,22 @@ func TestABacklogIsSharedAmongTheCoresAndWaitsForNoPeriod(t *testing.T) {
 	})
 }
 
+func TestALineOfCostlyItemsSpreadsAShortBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, began := start(t, 4, atOnce), time.Now()
+		var done sync.WaitGroup
+		line := NewLine(q, 1, func(items []int) {
+			time.Sleep(time.Duration(len(items)) * time.Microsecond)
+			done.Add(-len(items))
+		})
+		line.Batch = 8
+		done.Add(32)
+		line.Add(make([]int, 32)...)
+		done.Wait()
+		require.Equal(t, 8*time.Microsecond, time.Since(began))
+	})
+}
+
 func TestAFloodInOneLineDoesNotStopAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, flooded, before := start(t, 1, atOnce), 0, -1
