@@ -17,6 +17,7 @@ type Verdict struct {
 	Region       string    `json:"region"`
 	Outcome      string    `json:"outcome"`
 	Reason       string    `json:"reason"`
+	Rule         int       `json:"rule,omitzero"`
 	Proof        string    `json:"proof,omitzero"`
 	Within       *Circle   `json:"within,omitzero"`
 	MaxKmOutside *float64  `json:"max_km_outside,omitzero"`

@@ -142,8 +142,12 @@ func (t *Tally) measureOutcomes() {
 }
 
 // countPicks counts the saved verdicts that name each verifier, which tells the hosts that need more cores.
+// So do those in which a verifier left its answers to the judge.
 func (r *Report) countPicks(record *history.Record) {
 	for i := range record.Audit {
+		if r.Carried.Of++; record.Audit[i].Rule == api.CarriedRule {
+			r.Carried.Count++
+		}
 		for _, m := range record.Audit[i].Evidence.Measurements {
 			if m.Reason != string(api.DiscardNotCalled) {
 				r.Picks[m.Verifier]++

@@ -39,6 +39,8 @@ type Report struct {
 	Kinds map[string]map[string]int `json:"kinds"`
 	// Picks counts the saved verdicts that each verifier was picked for.
 	Picks map[string]int `json:"picks"`
+	// Carried is the share of those in which a report carries its answers.
+	Carried Share `json:"carried"`
 	// Honest covers all honest checks, Tenants each tenant's, and Regions each tenant's in each region.
 	Honest  Group   `json:"honest"`
 	Tenants []Group `json:"tenants"`

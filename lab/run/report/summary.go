@@ -170,6 +170,9 @@ func (r *Report) printCosts(row printer) {
 		most = append(most, fmt.Sprint(verifier, " ", Share{r.Picks[verifier], max(r.Verdicts, r.Picks[verifier])}))
 	}
 	row("%d verifiers were picked. The most often: %s.", len(r.Picks), strings.Join(most, ", "))
+	if r.Carried.Count > 0 {
+		row("In %v of the verdicts, a full verifier left its answers for the judge to check.", r.Carried)
+	}
 }
 
 func (r *Report) printBroken(row printer) {
