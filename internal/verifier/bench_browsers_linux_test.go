@@ -61,12 +61,13 @@ func init() {
 }
 
 // BenchmarkBrowsers offers a verifier on one core, or on $CORES, Poisson arrivals that never wait for it, from browsers
-// that are new, that resume their handshake, or that have kept their connection. The provers take the other cores, and need one for each 1,500 arrivals a second.
+// that are new, that resume their handshake, a mix of those, or that have kept their connection. The provers take the other cores, and need one for each 1,500 arrivals a second.
+// With CARRY=0 they take no unchecked report.
 func BenchmarkBrowsers(b *testing.B) {
 	count, _ := strconv.Atoi(os.Getenv("CORES"))
 	own := setApart(b, max(1, count))
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	for _, kind := range []string{"new", "resumed", "kept"} {
+	for _, kind := range []string{"new", "resumed", "mixed", "kept"} {
 		for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 5000, 6000, 7000, 8000, 10000, 12000} {
 			b.Run(fmt.Sprintf("%s/rate=%.0f", kind, rate), func(b *testing.B) { benchmarkBrowsers(b, own, rate, newBrowsers(kind)) })
 		}
@@ -90,11 +91,24 @@ type forgetful struct{}
 func (forgetful) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
 func (forgetful) Put(string, *tls.ClientSessionState)        {}
 
+// fickle has a session for four browsers in five.
+type fickle struct{ tls.ClientSessionCache }
+
+func (f fickle) Get(key string) (*tls.ClientSessionState, bool) {
+	if mathrand.IntN(5) == 0 {
+		return nil, false
+	}
+	return f.ClientSessionCache.Get(key)
+}
+
 func newBrowsers(kind string) *benchBrowsers {
 	// A post-quantum share is left out to spare the provers' cores. The verifier ignores it.
 	all := &benchBrowsers{tls: &tls.Config{InsecureSkipVerify: true, ClientSessionCache: forgetful{}, CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}}}
 	if kind != "new" {
 		all.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	}
+	if kind == "mixed" {
+		all.tls.ClientSessionCache = fickle{all.tls.ClientSessionCache}
 	}
 	if kind == "kept" {
 		all.kept = make(chan keptConn, 1<<16)
@@ -213,7 +227,9 @@ func (all *benchBrowsers) browse(site childState) (added time.Duration, measured
 		}
 	}()
 	var held []time.Duration
-	for p := issue(site.Status, subject.Public()); ; p = (&client{signer: subject}).answer(p) {
+	hello := issue(site.Status, subject.Public())
+	hello.MayCarry = os.Getenv("CARRY") != "0"
+	for p := hello; ; p = (&client{signer: subject}).answer(p) {
 		time.Sleep(benchDelay)
 		if conn.Write(ctx, websocket.MessageBinary, p.Append(nil)) != nil {
 			return 0, false
@@ -227,7 +243,7 @@ func (all *benchBrowsers) browse(site childState) (added time.Duration, measured
 		}
 		if p, _ = wire.ParsePacket(reply); p.Kind != wire.KindProbe {
 			report, _ := wire.ParseReport(p.Report)
-			if slices.Sort(held); report.Status != wire.Measured {
+			if slices.Sort(held); !report.Status.Timed() {
 				return 0, false
 			}
 			return report.RTT - held[1], true

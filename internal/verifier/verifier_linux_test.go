@@ -62,7 +62,7 @@ func start(t *testing.T, cfg Config, edits ...func(*Verifier)) single {
 func issue(s beat.Status, key sig.PublicKey) wire.Packet {
 	hello := wire.Packet{Kind: wire.KindHello, SubjectKey: key}
 	_, _ = rand.Read(hello.Challenge[:])
-	hello.Pass = wire.NewPassIssuer(s.PassKey).Issue(wire.Pass{Challenge: hello.Challenge, SubjectKey: key, Run: s.Run, Deadline: s.Clock + time.Minute})
+	hello.Pass = wire.NewPassIssuer(s.PassKey).Issue(wire.Pass{Challenge: hello.Challenge, SubjectKey: key, Run: s.Run, Deadline: s.Clock + time.Minute, Carry: true})
 	return hello
 }
 
