@@ -20,3 +20,14 @@ One run each, with 0.7.0's admission. Hosts took 20 to 35% of the time that four
 - **The first limit was admission.** Nearly every miss was a refusal, while the p99 was under 500 ms and the leader used two cores of eight. The same machines saved more when they were asked for more.
 - Pausing the leader's zone stopped saves for about 1.3 s.
 - The returning replicas were fed by the most starved one, which the majority also needed. They stayed 670,000 saves behind for 20 s, and saves fell to 45,000 a second.
+
+## Second set: with the new admission, and no stalls of BBR
+
+One run each of ba3fdd14, on other machines. Hosts took 12 to 36% of the replicas' machines, and 49% of a load machine, so part of the gain is theirs.
+
+| | Missed in a million | Before the fault | While the zone is away | After its return | Caught up |
+|---|---|---|---|---|---|
+| 100,000 a second | 27,310 | 0 | 141,005 | 0 | 22.4 s |
+| 200,000 with no fault | 38,983 | 71,229, with 186,283 saved a second | | | |
+
+Every miss of the first run was in the four seconds after the leader's zone was paused. Those saved 26,815, 78,953, 101,776 and 111,791, and the last two refused 75,728. The longest wait was 1,445 ms.
