@@ -8,12 +8,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/protocol/quickjson"
 	"regioncheck/internal/protocol/record"
 )
 
@@ -67,7 +66,7 @@ func Head(tenant string, head ledger.Head, keys *keyring.Ring) (*api.Head, error
 func sign(claims any, tokenType string, keys *keyring.Ring) (string, error) {
 	scratch := buffers.Get()
 	defer buffers.Put(scratch)
-	if err := json.MarshalWrite(scratch, claims); err != nil {
+	if err := quickjson.Write(scratch, claims); err != nil {
 		return "", err
 	}
 	kid, signer := keys.Signer()

@@ -10,6 +10,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/coordinator/queue"
+	"regioncheck/internal/protocol/quickjson"
 )
 
 // A Call is one ask, preparation or submission. It came alone, in a batch or on a stream, and must get one answer.
@@ -33,10 +34,13 @@ type Caller struct {
 	refuseLate func(call Call, err error, delay time.Duration)
 }
 
-// Decode reads the call's JSON into value.
+// Decode reads the call's JSON into a value that is zero.
 func (c Call) Decode(value any) error {
 	if len(c.body) > api.MaxCheckBytes {
 		return api.Refuse(api.CodeTooLarge, "the item is over the limit of %d bytes", api.MaxCheckBytes)
+	}
+	if quickjson.Read(c.body, value) {
+		return nil
 	}
 	return Unmarshal(c.body, value)
 }

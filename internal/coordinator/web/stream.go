@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/semaphore"
 
@@ -21,6 +20,7 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/protocol/calls"
+	"regioncheck/internal/protocol/quickjson"
 )
 
 const (
@@ -284,7 +284,7 @@ func (s *stream) put(word string, id uint64, value any) {
 	body := buffers.Get()
 	defer buffers.Put(body)
 	// A problem's detail may quote bytes of the call that are not UTF-8.
-	if err := json.MarshalWrite(body, value, jsontext.AllowInvalidUTF8(true)); err != nil {
+	if err := quickjson.Write(body, value, jsontext.AllowInvalidUTF8(true)); err != nil {
 		s.put(calls.Problem, id, ProblemOf(err))
 		return
 	}

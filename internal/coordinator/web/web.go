@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -25,6 +24,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/calls"
+	"regioncheck/internal/protocol/quickjson"
 )
 
 // requestTimeout bounds a request's wait for the ledger, unless its route is a stream. It counts
@@ -300,7 +300,7 @@ func write(w http.ResponseWriter, status int, contentType string, value any) err
 	w.WriteHeader(status)
 	// The exchange collects the pieces, and drops them on an error. A problem's detail may quote bytes of the request
 	// that are not UTF-8.
-	if err := json.MarshalWrite(w, value, jsontext.AllowInvalidUTF8(true)); err != nil {
+	if err := quickjson.Write(w, value, jsontext.AllowInvalidUTF8(true)); err != nil {
 		return err
 	}
 	_, err := io.WriteString(w, "\n")

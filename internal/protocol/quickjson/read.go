@@ -1,0 +1,158 @@
+package quickjson
+
+import (
+	"bytes"
+	"encoding/base64"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/api"
+)
+
+// Read sets a value that is zero, and reports whether it has. It takes only bodies that have no null, no escape and no
+// unknown or repeated member, and that keep to the tags `member:"required"` and `member:"filled"`.
+func Read(body []byte, value any) bool {
+	r := reader{rest: body}
+	return r.known(value)
+}
+
+type reader struct {
+	rest     []byte
+	decoded  []byte // the binary members share this
+	declined bool
+}
+
+func (r *reader) require(ok bool) { r.declined = r.declined || !ok }
+
+// ended reports whether all was read, and nothing declined.
+func (r *reader) ended() bool {
+	r.skipSpace()
+	return len(r.rest) == 0 && !r.declined
+}
+
+func (r *reader) skipSpace() {
+	for len(r.rest) > 0 && (r.rest[0] == ' ' || r.rest[0] == '\n' || r.rest[0] == '\r' || r.rest[0] == '\t') {
+		r.rest = r.rest[1:]
+	}
+}
+
+// take passes over spaces and that token, if it comes next.
+func (r *reader) take(token string) bool {
+	r.skipSpace()
+	return r.follows(token)
+}
+
+func (r *reader) follows(text string) bool {
+	if len(r.rest) < len(text) || string(r.rest[:len(text)]) != text {
+		return false
+	}
+	r.rest = r.rest[len(text):]
+	return true
+}
+
+// begin opens an object or an array, and reports whether it has a part. more does so for each further one.
+func (r *reader) begin(brackets string) bool {
+	r.require(r.take(brackets[:1]))
+	return !r.declined && !r.take(brackets[1:])
+}
+
+func (r *reader) more(brackets string) bool {
+	if r.take(",") {
+		return !r.declined
+	}
+	r.require(r.take(brackets[1:]))
+	return false
+}
+
+func (r *reader) name() []byte {
+	name := r.text()
+	r.require(r.take(":"))
+	return name
+}
+
+// once notes that an object's member with that bit has come.
+func (r *reader) once(given *uint64, bit uint64) {
+	r.require(*given&bit == 0)
+	*given |= bit
+}
+
+func (r *reader) text() []byte {
+	r.require(r.take(`"`))
+	text, rest, closed := bytes.Cut(r.rest, []byte(`"`))
+	r.rest = rest
+	r.require(closed && plain(text))
+	return text
+}
+
+func (r *reader) bytes() []byte {
+	if r.decoded == nil {
+		r.decoded = make([]byte, 0, base64.StdEncoding.DecodedLen(len(r.rest)))
+	}
+	all, err := base64.StdEncoding.AppendDecode(r.decoded, r.text())
+	r.require(err == nil)
+	b := all[len(r.decoded):len(all):len(all)]
+	r.decoded = all
+	return b
+}
+
+func (r *reader) flag() bool {
+	if r.take("true") {
+		return true
+	}
+	r.require(r.take("false"))
+	return false
+}
+
+// numeral reads a number that has no exponent.
+func (r *reader) numeral() []byte {
+	r.skipSpace()
+	from := r.rest
+	if r.follows("-"); !r.follows("0") {
+		r.digits()
+	}
+	if r.follows(".") {
+		r.digits()
+	}
+	return from[:len(from)-len(r.rest)]
+}
+
+func (r *reader) digits() {
+	count := 0
+	for count < len(r.rest) && r.rest[count]-'0' <= 9 {
+		count++
+	}
+	r.rest = r.rest[count:]
+	r.require(count > 0)
+}
+
+func (r *reader) number() float64 {
+	f, err := strconv.ParseFloat(string(r.numeral()), 64)
+	r.require(err == nil)
+	return f
+}
+
+func (r *reader) whole() int {
+	n, err := strconv.Atoi(string(r.numeral()))
+	r.require(err == nil)
+	return n
+}
+
+// time declines the zero time, which would pass for none.
+func (r *reader) time(t *time.Time) {
+	from := r.rest
+	r.text()
+	r.require(json.Unmarshal(from[:len(from)-len(r.rest)], t) == nil && !t.IsZero())
+}
+
+func (r *reader) addresses(a *api.Addresses) {
+	if r.skipSpace(); bytes.HasPrefix(r.rest, []byte(`"`)) {
+		*a = api.Addresses{string(r.text())}
+		return
+	}
+	*a = api.Addresses{}
+	for more := r.begin("[]"); more; more = r.more("[]") {
+		*a = append(*a, string(r.text()))
+	}
+}
