@@ -20,6 +20,10 @@ const (
 	MaxRegions = 64
 	// MaxBatch is the most asks or submissions in one request.
 	MaxBatch = 64
+	// An ask's patience counts in whole steps of MinPatienceMs.
+	MinPatienceMs, MaxPatienceMs = 100, 2000
+	// MaxTCPGapMs is the widest limit on the gap.
+	MaxTCPGapMs = 10_000
 )
 
 // ChallengeLife is how long after its issue a challenge can still earn a verdict.
@@ -70,6 +74,12 @@ type Ask struct {
 	ZonesByDevice bool `json:"zones_by_device,omitzero"`
 	// Network is the kind of network that the subject's address is on. It needs cluster version 4.
 	Network Network `json:"network,omitzero" member:"filled"`
+	// PatienceMs lets verifiers go on probing for up to so long, until the key is proven within NearKm. That takes jitter off
+	// the bound. It is from MinPatienceMs to MaxPatienceMs, does not go with Data, and has no effect before cluster version 4.
+	PatienceMs int `json:"patience_ms,omitzero"`
+	// MaxTCPGapMs has verifiers time TCP as well as the key, and gives DoubtTCPGap unless the gap is shown to be at most this.
+	// It is only for provers that use WebSocket, as browsers do. It needs NearKm and cluster version 4.
+	MaxTCPGapMs *int `json:"max_tcp_gap_ms,omitzero"`
 	// Previous is the token of the subject's last verdict, of any key and region. It needs NearKm, and can only add DoubtImpossibleTravel.
 	Previous string  `json:"previous,omitzero" member:"filled"`
 	Trigger  Trigger `json:"trigger,omitzero" member:"filled"`
@@ -127,6 +137,9 @@ type Challenge struct {
 	Data string `json:"data,omitzero"`
 	// FreshSeconds is set if the ask wanted its verdict fresh for longer than the tenant's setting allows. It is that limit.
 	FreshSeconds int `json:"fresh_seconds,omitzero"`
+	// PatienceMs is set if the verifiers may probe for so long. Once two have reported a round trip within their NeededMicros,
+	// the limit is met, and a prover should stop the others.
+	PatienceMs int `json:"patience_ms,omitzero"`
 }
 
 // Target is one verifier picked for a challenge.

@@ -73,6 +73,8 @@ const (
 	// DoubtUnmeasured means that the verdict has no bound, as when probes are blocked.
 	DoubtUnmeasured Doubt = "unmeasured"
 	DoubtTooFar     Doubt = "too_far"
+	// DoubtTCPGap means that the ask had MaxTCPGapMs, and that the gap is over it or was not measured. No CONFIRMED has it.
+	DoubtTCPGap Doubt = "tcp_gap"
 	// DoubtInZone means that the subject is in an exclusion zone.
 	DoubtInZone Doubt = "in_zone"
 	// DoubtImpossibleTravel means that the subject cannot have come from where an earlier verdict put it.

@@ -10,6 +10,7 @@ import (
 var doubtSentences = map[Doubt]string{
 	DoubtOtherAddress:       "The verifiers saw another address than the one that was expected.",
 	DoubtUnmeasured:         "Too few probes were answered to place the key.",
+	DoubtTCPGap:             "Too few verifiers were reached over WebSocket to compare the key's round trip with TCP's.",
 	DoubtInZone:             "The subject is in an exclusion zone.",
 	DoubtImpossibleTravel:   "The subject cannot have come here since its previous check.",
 	DoubtDeviceFlagged:      "The device's own platform has flagged it.",
@@ -45,6 +46,8 @@ func (f *Finding) sentenceOf(doubt Doubt) string {
 	switch {
 	case doubt == DoubtTooFar && f.MaxKmOutside != nil && f.NearKm != nil:
 		return fmt.Sprintf("Timing puts the key only within %.0f km of the region, and the limit is %g.", math.Ceil(*f.MaxKmOutside), *f.NearKm)
+	case doubt == DoubtTCPGap && f.TCPGapMs != nil:
+		return fmt.Sprintf("The key answered %g ms later than TCP did, as it would behind a proxy, and the limit is %d.", *f.TCPGapMs, f.MaxTCPGapMs)
 	case doubt == DoubtImpossibleTravel && f.Travel != nil && f.Travel.ClearsAt != 0:
 		return fmt.Sprintf("%s That clears at %s.", doubtSentences[doubt], time.Unix(f.Travel.ClearsAt, 0).UTC().Format(time.RFC3339))
 	}

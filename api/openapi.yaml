@@ -2158,6 +2158,7 @@ components:
       properties:
         expect_address: {type: array, items: {type: string}, description: Never set for an agent.}
         region: {type: string, description: 'The one that was chosen, if the ask listed several.'}
+        patience_ms: {type: integer, description: 'The verifiers may probe for so long. Once two have reported a round trip within their needed_us, a prover should stop the others.'}
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         token: {type: string, description: Always empty.}
         subject_key: {$ref: '#/components/schemas/PublicKey'}
@@ -2214,6 +2215,20 @@ components:
           minLength: 1
         trigger: {$ref: '#/components/schemas/Trigger'}
         network: {$ref: '#/components/schemas/Network'}
+        patience_ms:
+          description: >-
+            Lets verifiers go on probing for up to so long, until the key is proven within near_km. That takes jitter off the
+            bound. It is 0, or from 100 to 2000. It does not go with data, and has no effect before cluster version 4.
+          type: integer
+          minimum: 0
+          maximum: 2000
+        max_tcp_gap_ms:
+          description: >-
+            Has verifiers time TCP as well as the key, and gives the doubt tcp_gap unless the gap is shown to be at most this.
+            It is only for provers that use WebSocket, as browsers do. It needs near_km and cluster version 4.
+          type: integer
+          minimum: 1
+          maximum: 10000
         subject:
           description: The tenant's name for whoever is checked. The limit is in bytes of UTF-8.
           type: string
@@ -2276,6 +2291,7 @@ components:
       required: [challenge, token, subject_key, expires_at, verifiers]
       properties:
         region: {type: string, description: 'The one that was chosen, if the ask listed several.'}
+        patience_ms: {type: integer, description: 'The verifiers may probe for so long. Once two have reported a round trip within their needed_us, a prover should stop the others.'}
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         token: {type: string, description: 'Lets its bearer submit. It travels only over TLS, and never to a verifier.'}
         subject_key: {$ref: '#/components/schemas/SubjectKey'}
@@ -2359,6 +2375,9 @@ components:
         reference: {$ref: '#/components/schemas/Reference'}
         trigger: {$ref: '#/components/schemas/Trigger'}
         network: {$ref: '#/components/schemas/Network'}
+        patience_ms: {type: integer, description: "The ask's, rounded down to 100 ms."}
+        max_tcp_gap_ms: {type: integer, description: The ask's.}
+        tcp_gap_ms: {$ref: '#/components/schemas/TCPGap'}
         zones: {$ref: '#/components/schemas/ZoneFinding'}
         travel: {$ref: '#/components/schemas/Travel'}
         recheck: {$ref: '#/components/schemas/Recheck'}
@@ -2419,12 +2438,18 @@ components:
     Doubt:
       description: 'The cause of neither, and absent with near. With confirmed it is no_device or device_vague, or before rule 5 any about the device or travel.'
       type: string
-      enum: [other_address, unmeasured, too_far, in_zone, impossible_travel, device_flagged, device_stale, no_device,
+      enum: [other_address, unmeasured, too_far, tcp_gap, in_zone, impossible_travel, device_flagged, device_stale, no_device,
         device_outside, device_vague, device_contradicted, zones_unproven]
     Doubts:
       description: All that hold, in their order, so doubt is among them. They come with rule 5, and with any ask that needed cluster version 4.
       type: array
       items: {$ref: '#/components/schemas/Doubt'}
+    TCPGap:
+      description: >-
+        By how many ms the key's round trip was longer than TCP's own, at the verifier where that was second least. A proxy
+        that ends the connection leaves such a gap, and so do jitter and a slow key. A small one does not show that there is
+        no tunnel. It needs an ask with max_tcp_gap_ms, and two valid reports over WebSocket.
+      type: number
     Network:
       description: >-
         The kind of link behind the subject's address. It is the tenant's word, and changes nothing else in a verdict.
@@ -3103,6 +3128,7 @@ components:
         listing: {type: string, description: The id of the verifier's listing at the time.}
         counted: {type: boolean}
         reason: {$ref: '#/components/schemas/Discard'}
+        tcp_us: {type: integer, format: int64, description: 'The least round trip that TCP measured on its connection, if that was asked for.'}
         rtt_us:
           description: 'Rounded up. It, radius_km and address are given for a valid report.'
           type: integer
@@ -3995,6 +4021,9 @@ components:
         reference: {$ref: '#/components/schemas/Reference'}
         trigger: {$ref: '#/components/schemas/Trigger'}
         network: {$ref: '#/components/schemas/Network'}
+        patience_ms: {type: integer, description: "The ask's, rounded down to 100 ms."}
+        max_tcp_gap_ms: {type: integer, description: The ask's.}
+        tcp_gap_ms: {$ref: '#/components/schemas/TCPGap'}
         zones: {$ref: '#/components/schemas/ZoneFinding'}
         travel: {$ref: '#/components/schemas/Travel'}
         recheck: {$ref: '#/components/schemas/Recheck'}

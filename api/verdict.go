@@ -106,6 +106,10 @@ type Finding struct {
 	MinKmInside *float64 `json:"min_km_inside,omitzero"`
 	// Addresses are where the verifiers saw the answers come from, each once. They need two valid reports.
 	Addresses []string `json:"addresses,omitempty"`
+	// TCPGapMs is by how much the key's round trip was longer than TCP's own, at the verifier where that was second least.
+	// A proxy that ends the connection leaves such a gap, and so do jitter and a slow key. A small one does not show that
+	// there is no tunnel. It needs an ask with MaxTCPGapMs, and two valid reports over WebSocket.
+	TCPGapMs *float64 `json:"tcp_gap_ms,omitzero"`
 	// Anchored says that one verifier's disc lies wholly inside the region.
 	Anchored bool `json:"anchored"`
 	// Decision weighs all the above together with the Device. It comes with NearKm.
@@ -115,12 +119,14 @@ type Finding struct {
 	// Doubts are all that hold, in their order, so Doubt is among them. They come with DiscsRule, and with any ask that
 	// needed cluster version 4.
 	Doubts []Doubt `json:"doubts,omitempty"`
-	// NearKm, Device, Reference, Trigger and Network are the ask's.
-	NearKm    *float64      `json:"near_km,omitzero"`
-	Device    *StatedDevice `json:"device,omitzero"`
-	Reference Reference     `json:"reference,omitzero"`
-	Trigger   Trigger       `json:"trigger,omitzero"`
-	Network   Network       `json:"network,omitzero"`
+	// NearKm, Device, Reference, Trigger, Network, PatienceMs and MaxTCPGapMs are the ask's.
+	NearKm      *float64      `json:"near_km,omitzero"`
+	Device      *StatedDevice `json:"device,omitzero"`
+	Reference   Reference     `json:"reference,omitzero"`
+	Trigger     Trigger       `json:"trigger,omitzero"`
+	Network     Network       `json:"network,omitzero"`
+	PatienceMs  int           `json:"patience_ms,omitzero"`
+	MaxTCPGapMs int           `json:"max_tcp_gap_ms,omitzero"`
 	// Zones is set if the region has exclusion zones. Outcome takes no notice of them.
 	Zones *ZoneFinding `json:"zones,omitzero"`
 	// Travel is set if the ask had a previous verdict, recent enough to rule any place out.
@@ -206,6 +212,8 @@ type Measurement struct {
 	RTTMicros int64   `json:"rtt_us,omitzero"`
 	RadiusKm  float64 `json:"radius_km,omitzero"`
 	Address   string  `json:"address,omitzero"`
+	// TCPMicros is the least round trip that TCP measured on its connection, if that was asked for.
+	TCPMicros int64 `json:"tcp_us,omitzero"`
 	// Report is the verifier's signed report, as it was submitted.
 	Report Bytes `json:"report,omitzero"`
 }

@@ -38,7 +38,7 @@ func TestAnExportHasTheExtraClaimsUntilItsSubjectIsErased(t *testing.T) {
 	export := s.export(evidence.ExportOptions{})
 	_, err := s.verify(export, evidence.VerifyOptions{})
 	require.NoError(t, err)
-	assert.Equal(t, []string{"timer", "60", "inside", "Stadium", "2604", "32", "4", "mocked", "", ""}, s.table()[1][26:])
+	assert.Equal(t, []string{"timer", "60", "inside", "Stadium", "2604", "32", "4", "mocked", "", "", ""}, s.table()[1][26:])
 	for was, now := range map[string]string{
 		`"timer"`: `"sign_in"`, `"status":"inside"`: `"status":"proven_clear"`, `"impossible":true`: `"impossible":false`,
 		`"life_seconds":60`: `"life_seconds":6`, `"flags":["mocked"],`: "", `"age_seconds":4`: `"age_seconds":1`,
@@ -49,7 +49,7 @@ func TestAnExportHasTheExtraClaimsUntilItsSubjectIsErased(t *testing.T) {
 
 	s.redact(0)
 	assert.NotRegexp(t, `Stadium|travel|mocked|trigger`, string(s.export(evidence.ExportOptions{})))
-	assert.Equal(t, make([]string, 10), s.table()[1][26:])
+	assert.Equal(t, make([]string, 11), s.table()[1][26:])
 }
 
 func TestVerifyFindsZonesThatTheServiceSignedFalsely(t *testing.T) {

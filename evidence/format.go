@@ -113,22 +113,28 @@ func entryOf(stored api.Record) (_ *entry, needs []any, _ error) {
 
 // weighing is a verdict's decision, and what its ask gave for that. Records before format 4 have none of it.
 type weighing struct {
-	Decision  api.Decision      `json:"decision,omitzero"`
-	Doubt     api.Doubt         `json:"doubt,omitzero"`
-	NearKm    *float64          `json:"near_km,omitzero"`
-	Device    *api.StatedDevice `json:"device,omitzero"`
-	Reference api.Reference     `json:"reference,omitzero"`
-	Trigger   api.Trigger       `json:"trigger,omitzero"`
-	Zones     *api.ZoneFinding  `json:"zones,omitzero"`
-	Travel    *api.Travel       `json:"travel,omitzero"`
-	Recheck   api.Recheck       `json:"recheck,omitzero"`
-	Life      *int64            `json:"life_seconds,omitzero"`
-	Doubts    []api.Doubt       `json:"doubts,omitempty"`
-	Network   api.Network       `json:"network,omitzero"`
+	Decision   api.Decision      `json:"decision,omitzero"`
+	Doubt      api.Doubt         `json:"doubt,omitzero"`
+	NearKm     *float64          `json:"near_km,omitzero"`
+	Device     *api.StatedDevice `json:"device,omitzero"`
+	Reference  api.Reference     `json:"reference,omitzero"`
+	Trigger    api.Trigger       `json:"trigger,omitzero"`
+	Zones      *api.ZoneFinding  `json:"zones,omitzero"`
+	Travel     *api.Travel       `json:"travel,omitzero"`
+	Recheck    api.Recheck       `json:"recheck,omitzero"`
+	Life       *int64            `json:"life_seconds,omitzero"`
+	Doubts     []api.Doubt       `json:"doubts,omitempty"`
+	Network    api.Network       `json:"network,omitzero"`
+	PatienceMs int               `json:"patience_ms,omitzero"`
+	MaxGapMs   int               `json:"max_tcp_gap_ms,omitzero"`
+	GapMs      *float64          `json:"tcp_gap_ms,omitzero"`
 }
 
 func weighingOf(f *api.Finding) weighing {
-	return weighing{f.Decision, f.Doubt, f.NearKm, f.Device, f.Reference, f.Trigger, f.Zones, f.Travel, f.Recheck, f.LifeSeconds, f.Doubts, f.Network}
+	return weighing{
+		f.Decision, f.Doubt, f.NearKm, f.Device, f.Reference, f.Trigger, f.Zones, f.Travel, f.Recheck, f.LifeSeconds,
+		f.Doubts, f.Network, f.PatienceMs, f.MaxTCPGapMs, f.TCPGapMs,
+	}
 }
 
 type gist struct {

@@ -101,7 +101,7 @@ func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, 
 // neighbouring place is near too, even one that the verdict shows to be outside. Use it only to
 // back or contradict another check of location.
 //
-// It refuses impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that Pass does. See Want.NearDespite.
+// It refuses a gap over the ask's limit, impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that Pass does. See Want.NearDespite.
 func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*api.Claims, error) {
 	if err := checkDistance(km); err != nil {
 		return nil, err

@@ -33,6 +33,7 @@ const (
 	DoubtOtherAddress       = api.DoubtOtherAddress
 	DoubtUnmeasured         = api.DoubtUnmeasured
 	DoubtTooFar             = api.DoubtTooFar
+	DoubtTCPGap             = api.DoubtTCPGap
 	DoubtNoDevice           = api.DoubtNoDevice
 	DoubtDeviceOutside      = api.DoubtDeviceOutside
 	DoubtDeviceVague        = api.DoubtDeviceVague

@@ -46,7 +46,7 @@ func TestARedactedVerdictKeepsItsPlaceInExportsAndExtracts(t *testing.T) {
 	var table strings.Builder
 	_, err = evidence.WriteCSV(t.Context(), s.client(), &table, evidence.ExtractOptions{})
 	require.NoError(t, err)
-	assert.Contains(t, table.String(), saved[1].Challenge+",,US-CO,CONFIRMED,,,2027-01-15T08:00:00.000Z,key 0123456789ab,,,,,,,,,,,,,,,,,,,,,,,,,,\n")
+	assert.Contains(t, table.String(), saved[1].Challenge+",,US-CO,CONFIRMED,,,2027-01-15T08:00:00.000Z,key 0123456789ab,,,,,,,,,,,,,,,,,,,,,,,,,,,\n")
 
 	left, err := verdict.Of(s.log[1], nil, s.ring, false)
 	require.NoError(t, err)

@@ -68,7 +68,7 @@ func (p *ownPrevious) Swap(_ context.Context, _, next string) (bool, error) {
 // A Session keeps one subject's newest verdict fresh, so that a wager waits for no check. It is safe for concurrent use.
 //
 // It holds the result of its last check, with the address that was checked. While that is a pass, a timer replaces it
-// before it expires. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is
+// before it expires, by a patient check. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is
 // a retry-later to the timer's check, which says nothing about the subject. With no pass there is no timer, and the next
 // call checks. Each ask carries the newest verdict, passed or not, so that the service can find impossible travel.
 //
@@ -96,7 +96,9 @@ type checkResult struct {
 	token  string
 	want   Want
 	nearKm float64
-	err    error
+	// until is when a pass ends.
+	until time.Time
+	err   error
 }
 
 // ErrSessionClosed is the error of a Session after Close.
@@ -222,10 +224,10 @@ func (s *Session) inTurn(ctx context.Context, work func() (*Location, error)) (*
 // checkForCaller needs the turn.
 func (s *Session) checkForCaller(ctx context.Context, address string, trigger api.Trigger) (*Location, error) {
 	s.hold(nil, 0)
-	result, found := s.check(ctx, address, trigger)
+	result, found := s.check(ctx, occasion{address: address, trigger: trigger})
 	// That one caller has left is no failure for those that wait.
 	if result.err == nil || ctx.Err() == nil {
-		s.hold(result, refreshWait(found, &result.want))
+		s.hold(result, refreshWait(found, result.until))
 	}
 	return found, result.err
 }
@@ -237,11 +239,11 @@ func (s *Session) refresh(pass *checkResult) {
 		if s.current() != pass {
 			return nil, ErrStale
 		}
-		result, found := s.check(ctx, pass.address, api.TriggerTimer)
+		result, found := s.check(ctx, occasion{pass.address, api.TriggerTimer, patienceMs(time.Until(pass.until))})
 		if wait := s.postponement(ctx, pass, result.err); wait > 0 {
 			s.hold(pass, wait)
 		} else {
-			s.hold(result, refreshWait(found, &result.want))
+			s.hold(result, refreshWait(found, result.until))
 		}
 		return found, result.err
 	})
@@ -260,8 +262,23 @@ func (s *Session) postponement(ctx context.Context, pass *checkResult, failure e
 	return wait + rand.N(wait)
 }
 
+// An occasion is what one check is for.
+type occasion struct {
+	address    string
+	trigger    api.Trigger
+	patienceMs int
+}
+
+// patienceMs is that of a check that nobody waits for. It leaves half of what is left of the pass.
+func patienceMs(left time.Duration) int {
+	if ms := left.Milliseconds() / 2; ms >= api.MinPatienceMs {
+		return int(min(ms, api.MaxPatienceMs))
+	}
+	return 0
+}
+
 // check needs the turn. It holds nothing, and the location is nil if the result is an error.
-func (s *Session) check(ctx context.Context, address string, trigger api.Trigger) (*checkResult, *Location) {
+func (s *Session) check(ctx context.Context, o occasion) (*checkResult, *Location) {
 	ctx, cancel := context.WithTimeout(ctx, stepLimit)
 	defer cancel()
 	var replaced *string
@@ -269,9 +286,9 @@ func (s *Session) check(ctx context.Context, address string, trigger api.Trigger
 		_, news := s.state()
 		previous, err := s.loadPrevious(ctx, replaced)
 		if err != nil {
-			return &checkResult{address: address, news: news, err: err}, nil
+			return &checkResult{address: o.address, news: news, err: err}, nil
 		}
-		result, found := s.tryCheck(ctx, address, trigger, previous)
+		result, found := s.tryCheck(ctx, o, previous)
 		result.news = news
 		if !errors.Is(result.err, errOvertaken) {
 			return result, found
@@ -297,9 +314,10 @@ func (s *Session) loadPrevious(ctx context.Context, replaced *string) (string, e
 	return previous, nil
 }
 
-func (s *Session) tryCheck(ctx context.Context, address string, trigger api.Trigger, previous string) (*checkResult, *Location) {
+func (s *Session) tryCheck(ctx context.Context, o occasion, previous string) (*checkResult, *Location) {
+	address := o.address
 	failed := func(err error) *checkResult { return &checkResult{address: address, err: err} }
-	ask := s.ask(address, trigger, previous)
+	ask := s.ask(o, previous)
 	nearKm := *ask.NearKm
 	verdict, err := s.obtain(ctx, ask)
 	if err != nil {
@@ -315,6 +333,7 @@ func (s *Session) tryCheck(ctx context.Context, address string, trigger api.Trig
 	if err != nil {
 		return failed(err), nil
 	}
+	result.until = freshUntil(found.Claims, &result.want)
 	return result, found
 }
 
@@ -362,14 +381,18 @@ func (s *Session) weigh(ctx context.Context, result *checkResult) (*Location, er
 	return s.config.Gate.Locate(ctx, result.token, result.want, result.nearKm, nil)
 }
 
-func (s *Session) ask(address string, trigger api.Trigger, previous string) api.Ask {
+func (s *Session) ask(o occasion, previous string) api.Ask {
 	want := &s.config.Wants[0]
 	ask := api.Ask{
 		Subject: want.Subject, SubjectKey: *want.SubjectKey, Context: want.Context, Policy: want.Policy, ZonesByDevice: want.ZonesByDevice,
-		ExpectAddress: api.Addresses{address}, NearKm: new(s.config.NearKm), Trigger: trigger, Previous: previous,
+		ExpectAddress: api.Addresses{o.address}, NearKm: new(s.config.NearKm), Trigger: o.trigger, Previous: previous,
+		PatienceMs: o.patienceMs,
+	}
+	if want.MaxTCPGapMs != 0 {
+		ask.MaxTCPGapMs = new(want.MaxTCPGapMs)
 	}
 	if s.config.NetworkOf != nil {
-		ask.Network = s.config.NetworkOf(address)
+		ask.Network = s.config.NetworkOf(o.address)
 	}
 	if km, lowered := s.config.NearKmOn[ask.Network]; lowered {
 		ask.NearKm = &km
@@ -384,15 +407,19 @@ func (s *Session) ask(address string, trigger api.Trigger, previous string) api.
 	return ask
 }
 
+func freshUntil(claims *api.Claims, want *Want) time.Time {
+	if shorter := time.Unix(claims.IssuedAt, 0).Add(want.MaxAge); want.MaxAge != 0 && shorter.Before(claims.FreshUntil()) {
+		return shorter
+	}
+	return claims.FreshUntil()
+}
+
 // refreshWait is zero unless a verdict was found, and passes.
-func refreshWait(found *Location, want *Want) time.Duration {
+func refreshWait(found *Location, until time.Time) time.Duration {
 	if found == nil || found.Result == Neither {
 		return 0
 	}
-	left := time.Until(found.Claims.FreshUntil())
-	if want.MaxAge != 0 {
-		left = min(left, time.Until(time.Unix(found.Claims.IssuedAt, 0).Add(want.MaxAge)))
-	}
+	left := time.Until(until)
 	share := earliestShare + (latestShare-earliestShare)*rand.Float64()
 	return max(time.Duration(share*float64(left)), leastPause)
 }

@@ -1,9 +1,11 @@
 package evidence_test
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -54,4 +56,35 @@ func TestALimitForANetworkOnlyRefuses(t *testing.T) {
 		_, err := evidence.NewSession(config)
 		require.ErrorIs(t, err, evidence.ErrBadWant, network)
 	}
+}
+
+func TestOnlyTheTimersChecksArePatientAndTheyEndBeforeThePass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for life, within := range map[time.Duration][2]int{0: {2000, 2000}, 5 * time.Second: {200, 1000}} {
+			var asks []api.Ask
+			config := linkConfig(newService(t), &asks)
+			config.Wants[0].MaxAge = life
+			session, err := evidence.NewSession(config)
+			require.NoError(t, err)
+			_, err = session.Locate(t.Context(), homeAddress)
+			require.NoError(t, err)
+			time.Sleep(cmp.Or(life, 5*time.Minute))
+			session.Close()
+			synctest.Wait()
+			assert.Zero(t, asks[0].PatienceMs)
+			assert.True(t, asks[1].PatienceMs >= within[0] && asks[1].PatienceMs <= within[1], asks[1].PatienceMs)
+		}
+	})
+}
+
+func TestASessionAsksWithItsLimitOnTheGapAndTakesNoVerdictWithout(t *testing.T) {
+	var asks []api.Ask
+	config := linkConfig(newService(t), &asks)
+	config.Wants[0].MaxTCPGapMs = 8
+	session, err := evidence.NewSession(config)
+	require.NoError(t, err)
+	defer session.Close()
+	_, err = session.Locate(t.Context(), homeAddress)
+	require.ErrorIs(t, err, evidence.ErrMismatch)
+	assert.Equal(t, new(8), asks[0].MaxTCPGapMs)
 }

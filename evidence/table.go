@@ -20,7 +20,7 @@ const millisecondTime = "2006-01-02T15:04:05.000Z"
 const columns = "seq,saved_at,challenge,subject,region,outcome,reason,context,erased_at,erased_by," +
 	"rule,waived,within_lat,within_lon,within_km,max_km_outside,min_km_inside,addresses," +
 	"decision,doubt,near_km,stated_device_lat,stated_device_lon,stated_device_accuracy_km,device_km_inside,reference," +
-	"trigger,life_seconds,zones,zone_name,travel_km,travel_seconds,device_age_seconds,stated_device_flags,doubts,network"
+	"trigger,life_seconds,zones,zone_name,travel_km,travel_seconds,device_age_seconds,stated_device_flags,doubts,network,tcp_gap_ms"
 
 // WriteCSV writes the selected verdicts as a table for a spreadsheet. It has no evidence, so Verify cannot check it.
 func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
@@ -88,7 +88,7 @@ func proofCells(v *api.Verdict) []string {
 }
 
 func extraCells(v *api.Verdict) []string {
-	var life, status, zone, km, seconds, age string
+	var life, status, zone, km, seconds, age, gap string
 	var flags, doubts []string
 	if v.LifeSeconds != nil {
 		life = strconv.FormatInt(*v.LifeSeconds, 10)
@@ -107,8 +107,11 @@ func extraCells(v *api.Verdict) []string {
 			flags = append(flags, string(flag))
 		}
 	}
+	if v.TCPGapMs != nil {
+		gap = strconv.FormatFloat(*v.TCPGapMs, 'f', -1, 64)
+	}
 	for _, doubt := range v.Doubts {
 		doubts = append(doubts, string(doubt))
 	}
-	return []string{string(v.Trigger), life, status, zone, km, seconds, age, strings.Join(flags, " "), strings.Join(doubts, " "), string(v.Network)}
+	return []string{string(v.Trigger), life, status, zone, km, seconds, age, strings.Join(flags, " "), strings.Join(doubts, " "), string(v.Network), gap}
 }

@@ -36,6 +36,8 @@ type Want struct {
 	// ConfirmedDespite lists the doubts that do not stop a CONFIRMED, of those three, DoubtDeviceOutside and DoubtDeviceContradicted.
 	// Each may be the only sign that the key is on a rented machine. See journal/doubted-confirmations.md.
 	ConfirmedDespite []Doubt
+	// MaxTCPGapMs is the widest limit on the gap that the challenge may have been asked with. A gate always holds a verdict to its ask's.
+	MaxTCPGapMs int
 	// Data is the commitment whose blocks must have been located too.
 	Data *string
 	// Policy is the least that the challenge must have asked for. Its Waive lists the waivers to accept.
@@ -55,6 +57,8 @@ func (w *Want) check() ([]netip.Prefix, error) {
 		return nil, errors.New("SubjectKey is missing: give the key that is enrolled for the subject, or set AnySubjectKey to let any key pass")
 	case w.SubjectKey != nil && w.AnySubjectKey:
 		return nil, errors.New("it has both SubjectKey and AnySubjectKey")
+	case w.MaxTCPGapMs < 0 || w.MaxTCPGapMs > api.MaxTCPGapMs:
+		return nil, fmt.Errorf("MaxTCPGapMs must be from 1 to %d", api.MaxTCPGapMs)
 	case w.MaxAge < 0:
 		return nil, errors.New("the greatest age is negative")
 	}
@@ -92,6 +96,9 @@ func (w *Want) match(claims *api.Claims) error {
 	if w.ZonesHashes != nil && (claims.Zones == nil || !slices.Contains(w.ZonesHashes, claims.Zones.Hash)) {
 		return errors.New("it was not judged by a version of the zones that is wanted")
 	}
+	if w.MaxTCPGapMs != 0 && (claims.MaxTCPGapMs == 0 || claims.MaxTCPGapMs > w.MaxTCPGapMs) {
+		return errors.New("it was not asked with the limit on TCP's gap that is wanted")
+	}
 	// A token states each protection that applied, so one from before they were the default lacks them too.
 	switch got := claims.Policy; {
 	case !got.Anchor && w.Policy.Anchors() > 0:
@@ -108,6 +115,9 @@ func (w *Want) match(claims *api.Claims) error {
 func (w *Want) doubtAgainstNear(claims *api.Claims) Doubt {
 	if claims.Outcome == api.Confirmed {
 		return decision.ConfirmedDoubt(&claims.Finding, claims.Device, slices.Concat(w.NearDespite, w.ConfirmedDespite)...)
+	}
+	if decision.HasTCPGap(&claims.Finding) {
+		return DoubtTCPGap
 	}
 	return decision.StatedDoubt(&claims.Finding, w.NearDespite...)
 }

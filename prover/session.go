@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
@@ -59,7 +60,11 @@ type Session struct {
 	access time.Duration
 	// patience is how long a verifier may usually be silent before the prover gives up on it.
 	patience time.Duration
-	scratch  [wire.MaxPacket]byte
+	// allowance is the challenge's PatienceMs, which runs from began. met counts the reports within their needed round trips.
+	// Sessions that each have a part of the challenge share it.
+	allowance, began time.Duration
+	met              *atomic.Int32
+	scratch          [wire.MaxPacket]byte
 }
 
 // exchange is the conversation with one verifier. The prover's last packet is
@@ -99,7 +104,10 @@ func NewSession(challenge *api.Challenge, signer Signer, send func(verifier int,
 	s := &Session{
 		challenge: id, subject: subject.Bytes, signer: signer, send: send,
 		exchanges: make([]exchange, n), open: n, reports: make([][]byte, 0, n), access: never,
-		patience: patienceFor(challenge.Verifiers),
+		patience: patienceFor(challenge.Verifiers), allowance: micros(1000 * int64(challenge.PatienceMs)), began: never,
+	}
+	if s.allowance > 0 {
+		s.met = new(atomic.Int32)
 	}
 	first := 0
 	for i := range s.exchanges {
@@ -221,7 +229,7 @@ func (s *Session) transmit(now time.Duration, verifier int) []byte {
 	if e.tries == 0 {
 		e.first = now
 	}
-	e.last = now
+	e.last, s.began = now, min(s.began, now)
 	e.tries++
 	p := wire.Packet{Kind: wire.KindHello, Challenge: s.challenge, SubjectKey: s.subject, Pass: e.target.Pass, WantStatus: true, MayCarry: true}
 	if e.answered > 0 {

@@ -54,6 +54,9 @@ func (s *Session) noteProbe(e *exchange, probe *wire.Packet) {
 }
 
 func (s *Session) noteReport(e *exchange, report *wire.Report) {
+	if s.allowance > 0 && report.Status.Timed() && report.RTT <= micros(e.target.NeededMicros) {
+		s.met.Add(1)
+	}
 	s.needSparesIf(!report.Status.Timed() || e.deciding() && report.RTT > micros(e.target.NeededMicros))
 }
 
@@ -70,6 +73,8 @@ func (s *Session) stops(e *exchange) bool {
 	switch {
 	case e.progress == wire.NoProgress || e.answered < 2:
 		return false
+	case s.allowance > 0: // Exchanges that take turns share it.
+		return s.met.Load() >= 2 || e.last-s.began >= s.allowance
 	case e.target.Probes > 0:
 		// Once the proof falls short, any disc may be the one that bounds max_km_outside.
 		return int(e.answered) >= e.target.Probes && (s.spares != sparesNeeded || e.answered >= wire.UsualProbes)

@@ -125,3 +125,26 @@ func TestFarSparesAreNotAwaitedAfterOneLostPacket(t *testing.T) {
 		assert.Equal(t, lost == 1, took < 4*far, "%d lost, and it took %v", lost, took)
 	}
 }
+
+func TestAPatientCheckStopsOnceTwoVerifiersMeetTheLimitOrItsTimeIsUp(t *testing.T) {
+	c := challenge(3)
+	c.PatienceMs = 500
+	for i := range c.Verifiers {
+		c.Verifiers[i].NeededMicros = 9000
+	}
+	stops := func(at time.Duration, reported ...time.Duration) bool {
+		var last wire.Packet
+		session, err := prover.NewSession(c, signer, func(_ int, b []byte) { last, _ = wire.ParsePacket(b) })
+		require.NoError(t, err)
+		session.Tick(time.Second)
+		for v, rtt := range reported {
+			report := wire.Report{Verifier: c.Verifiers[v].ID, Status: wire.Measured, RTT: rtt, Addr: loopback}
+			session.Receive(time.Second, v, (&wire.Packet{Kind: wire.KindReport, Challenge: id, Report: report.Append(nil)}).Append(nil))
+		}
+		session.Receive(time.Second+at, 2, (&wire.Packet{Kind: wire.KindProbe, Challenge: id, Number: 9, Progress: wire.Open}).Append(nil))
+		return last.Stop
+	}
+	assert.False(t, stops(499*ms, 9*ms, 10*ms))
+	assert.True(t, stops(499*ms, 9*ms, 9*ms))
+	assert.True(t, stops(500*ms))
+}

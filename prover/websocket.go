@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,7 @@ const streamPatience = 250 * time.Millisecond
 // overWebSockets runs each exchange on a connection of its own. If proxied, that is by way of any proxy that the environment names.
 func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, targets []api.Target, signer *keySigner, claim func() bool, proxied bool) [][]byte {
 	reports := make([][][]byte, len(targets))
+	began, met := time.Now(), new(atomic.Int32)
 	turns := semaphore.NewWeighted(wholeTurn)
 	forMost(ctx, targets, func(ctx context.Context, i int, target api.Target) bool {
 		if target.WebSocket == "" {
@@ -49,6 +51,9 @@ func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, ta
 		alone.Verifiers = []api.Target{target}
 		session, _ := signer.session(&alone, nil, func(_ int, packet []byte) { conn.Send(packet) }) // only data can fail
 		session.patience = max(patienceFor(challenge.Verifiers), streamPatience) + 2*signer.takes
+		if session.allowance > 0 {
+			session.allowance, session.met = max(session.allowance-time.Since(began), 1), met
+		}
 		_ = conn.Drive(ctx, session) // A verifier that fails gives no report.
 		reports[i] = session.Reports()
 		return len(reports[i]) > 0

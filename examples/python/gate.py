@@ -69,6 +69,8 @@ class Want:
     near_despite: Sequence[str] = ()
     # Those of AGAINST_CONFIRMED that do not stop a CONFIRMED. Each may be the only sign that the key is on a rented machine.
     confirmed_despite: Sequence[str] = ()
+    # The widest limit on the gap that the challenge may have been asked with. A gate always holds a verdict to its ask's.
+    max_tcp_gap_ms: int | None = None
     data: str | None = None
     policy: Policy = Policy()
     max_age_ms: float = math.inf
@@ -202,7 +204,7 @@ class Gate:
         if claims["outcome"] == "CONFIRMED":
             doubt = confirmed_doubt(claims, asked_device(claims), [*want.near_despite, *want.confirmed_despite])
         else:
-            doubt = stated_doubt(claims, want.near_despite)
+            doubt = "tcp_gap" if has_tcp_gap(claims) else stated_doubt(claims, want.near_despite)
         require(not doubt, "not_near", f"it has the doubt {doubt}")
         return claims
 
@@ -222,6 +224,8 @@ class Gate:
             return "neither", "unmeasured"
         if bound > near_km:
             return "neither", "too_far"
+        if has_tcp_gap(claims):
+            return "neither", "tcp_gap"
         if claims.get("zones", {}).get("status") == "inside":
             return "neither", "in_zone"
         device = device or asked_device(claims)
@@ -270,6 +274,8 @@ def check_want(want: Want) -> None:
     policy = want.policy
     require((want.subject_key is None) == want.any_subject_key, "bad_want", "give either subject_key or any_subject_key")
     require(want.max_age_ms > 0, "bad_want", "max_age_ms must be above zero")
+    gap_ms = want.max_tcp_gap_ms
+    require(gap_ms is None or 1 <= gap_ms <= 10_000, "bad_want", "max_tcp_gap_ms must be from 1 to 10000")
     require(policy.min_verifiers in (0, 4, 5, 6, 7, 8), "bad_want", "min_verifiers must be from 4 to 8")
     require(set(want.near_despite) <= set(STATED_DOUBTS), "bad_want", f"near_despite takes only {STATED_DOUBTS}")
     require(set(want.confirmed_despite) <= set(AGAINST_CONFIRMED), "bad_want", f"confirmed_despite takes {AGAINST_CONFIRMED}")
@@ -285,6 +291,8 @@ def match(claims: Claims, want: Want) -> None:
         require(name in got and got[name] == wanted, "mismatch", f"its {name} is {got.get(name)!r}, not {wanted!r}")
     if want.zones_hashes is not None:
         require("zones" in claims and claims["zones"]["hash"] in want.zones_hashes, "mismatch", "its zones are not those wanted")
+    if want.max_tcp_gap_ms is not None:
+        require(claims.get("max_tcp_gap_ms", math.inf) <= want.max_tcp_gap_ms, "mismatch", "its limit on TCP's gap is too wide")
     # A token states each protection that applied.
     policy = claims.get("policy", {})
     for name in WAIVERS:
@@ -325,6 +333,11 @@ def bound_km(claims: Claims, want: Want) -> float:
     if claims.get("rule", 1) < 2 or claims["counted"] < want.policy.min_verifiers:
         return math.inf
     return float(claims.get("max_km_outside", math.inf))
+
+
+def has_tcp_gap(claims: Claims) -> bool:
+    """Whether the ask had a limit on the gap that is not shown to be met. A key that is proven inside has no need to."""
+    return bool(claims["outcome"] != "CONFIRMED" and claims.get("tcp_gap_ms", math.inf) > claims.get("max_tcp_gap_ms", math.inf))
 
 
 def clear_of_zones(claims: Claims, want: Want) -> bool:

@@ -64,6 +64,7 @@ The exit code is 0 only for CONFIRMED, clear of any exclusion zones, and with no
 	addPolicyFlags(command, &ask.Policy)
 	flags.StringVar((*string)(&ask.Trigger), "trigger", "", "why the check is made: sign_in, action, timer, address_change, movement or retry")
 	flags.StringVar((*string)(&ask.Network), "network", "", "the kind of link: fibre, cable, mobile, satellite, business or hosting")
+	flags.IntVar(&ask.PatienceMs, "patience-ms", 0, "let verifiers probe for up to this long, from 100 to 2000, until --near-km is met")
 	flags.StringVar(&ask.Previous, "previous", "", "the `TOKEN` of the subject's last verdict, to find impossible travel")
 	flags.BoolVar(&ask.ZonesByDevice, "zones-by-device", false, "take the device's word that it is clear of the exclusion zones")
 	weighing.add(command)

@@ -88,6 +88,12 @@ func writeDecision(w io.Writer, v *api.Verdict) {
 			fmt.Fprintf(w, "doubt\t%s\n", doubt)
 		}
 	}
+	if v.TCPGapMs != nil {
+		fmt.Fprintf(w, "gap\tthe key answered %g ms later than TCP, where the limit is %d\n", *v.TCPGapMs, v.MaxTCPGapMs)
+	}
+	if v.PatienceMs != 0 {
+		fmt.Fprintf(w, "patience\tup to %d ms\n", v.PatienceMs)
+	}
 	if v.Network != "" {
 		fmt.Fprintf(w, "network\t%s, by the tenant's word\n", v.Network)
 	}

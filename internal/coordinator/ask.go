@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -38,8 +39,6 @@ func checkAsk(ask *api.Ask) error {
 		return api.Refuse(api.CodeBadRequest, "regions needs device, whose position chooses one")
 	case !slices.Contains(challenge.Triggers, ask.Trigger):
 		return api.Refuse(api.CodeBadRequest, "trigger must be one of %q, not %.40q", challenge.Triggers[1:], ask.Trigger)
-	case !slices.Contains(challenge.Networks, ask.Network):
-		return api.Refuse(api.CodeBadRequest, "network must be one of %q, not %.40q", challenge.Networks[1:], ask.Network)
 	case ask.Subject == "":
 		return api.Refuse(api.CodeBadRequest, "subject is missing")
 	case ask.SubjectKey == "":
@@ -60,7 +59,7 @@ func checkAsk(ask *api.Ask) error {
 	if err := ask.Policy.Check(); err != nil {
 		return api.Refuse(api.CodeBadRequest, "%v", err)
 	}
-	return checkDecisionFields(ask)
+	return cmp.Or(checkLink(ask), checkDecisionFields(ask))
 }
 
 func checkDecisionFields(ask *api.Ask) error {

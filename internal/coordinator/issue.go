@@ -212,10 +212,12 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	if err != nil {
 		return nil, err
 	}
+	plan.applyLink(&terms, choices)
 	priority, refusal := c.place(a, choices)
 	if refusal.Refused() && a.slotMs == 0 && a.picked == nil && !terms.VerifiersDown {
 		if others := c.pickWithRoom(a, ask, choices); others != nil {
 			choices = others
+			plan.applyLink(&terms, choices)
 			priority, refusal = c.place(a, choices)
 		}
 	}
@@ -276,12 +278,12 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 			Pass:         choice.lease.Pass(issued.ID, issued.SubjectKey, priority, choice.Needed, api.ChallengeLife),
 			ExpectMicros: plan.expect(choice.Index, (*geo.Point)(issued.Hint)).Microseconds(),
 			BoundMicros:  plan.bound(choice.Index).Microseconds(),
-			Spare:        choice.Role == pick.Spare, NeededMicros: plan.picker.Safe(choice.Choice).Microseconds(), Probes: choice.Role.Probes(),
+			Spare:        choice.Role == pick.Spare, NeededMicros: plan.neededOf(&choice).Microseconds(), Probes: choice.Role.Probes(),
 		}
 	}
 	presented := &api.Challenge{
 		ID: issued.ID.String(), Token: issued.Seal(c.Keys.Seal()), SubjectKey: issued.Key().String(),
-		ExpiresAt: time.UnixMilli(issued.ExpiresMs()).UTC(), Verifiers: targets,
+		ExpiresAt: time.UnixMilli(issued.ExpiresMs()).UTC(), Verifiers: targets, PatienceMs: issued.Link.PatienceMs,
 	}
 	if !isServer(issued.Context) { // Anyone who has seen an agent's ask can repeat it.
 		presented.ExpectAddress = issued.Expect

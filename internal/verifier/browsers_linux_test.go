@@ -319,3 +319,19 @@ func TestOnlyFirefoxIsLeftToCloseAndIsThenUnheard(t *testing.T) {
 	defer s.engine.mu.Unlock()
 	assert.Zero(t, s.engine.counts.junk)
 }
+
+func TestAReportGivesTCPsRoundTripOnlyIfItsPassAsks(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	for _, asks := range []bool{false, true} {
+		report := unstalled(t, s.single, func(hello wire.Packet) []byte {
+			status := s.Status()
+			passes := wire.NewPassIssuer(status.PassKey)
+			pass, _ := passes.Open(&hello, status.Run)
+			pass.TimeTCP = asks
+			hello.Pass = passes.Issue(pass)
+			return s.exchange(hello)
+		})
+		assert.Equal(t, asks, report.TCP > 0)
+	}
+}

@@ -17,7 +17,7 @@ import (
 func TestAReportSignsTheDeadlineIfItsPassSaysSo(t *testing.T) {
 	r := newRig(t)
 	c, key := r.client(5*ms), r.account.signer.Public()
-	c.pass.SignDeadline = true
+	c.pass.Data, c.pass.SignDeadline = true, true
 	first := c.pass
 	for range 2 {
 		report, err := wire.ParseReport(c.greet().Report)
@@ -35,7 +35,7 @@ func TestAReportSignsTheDeadlineIfItsPassSaysSo(t *testing.T) {
 func TestASlotBuysOneExchangeOfAVerifierThatWasResting(t *testing.T) {
 	r := newRig(t)
 	c := r.client(5 * ms)
-	c.pass.SignDeadline = true
+	c.pass.Data, c.pass.SignDeadline = true, true
 	c.pass.Deadline = wire.SlotDeadline(r.status().Clock)
 	r.run(beat.RestInterval)
 	expiry := r.Now + api.ChallengeLife

@@ -207,7 +207,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	x := e.spare[len(e.spare)-1]
 	e.spare = e.spare[:len(e.spare)-1]
 	*x = exchange{account: a, pass: pass, peer: from, began: e.now, faults: e.watch.faults, tell: p.WantStatus, probes: x.probes[:0]}
-	x.spare = e.load.fullness(a.share, e.load.busy()) < spareLoad
+	x.spare = e.hasTimeToSpare(a)
 	if x.spare {
 		x.wanted = min(p.Wanted, wire.MaxWanted)
 	}
@@ -223,6 +223,10 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		e.submittable = max(e.submittable, endOf(pass))
 	}
 	e.probe(x, out)
+}
+
+func (e *engine) hasTimeToSpare(a *account) bool {
+	return e.load.fullness(a.share, e.load.busy()) < spareLoad
 }
 
 // endOf returns when a pass's challenge has expired. A slot's deadline is counted from the last beat, which may have been a
@@ -261,7 +265,13 @@ func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
 	if x.answered++; x.data != nil && n == 0 {
 		x.data.choose(x.probes[0].trip(), e.budget)
 	}
-	if x.stopped(p) || x.enough(e.agreement, e.budget) || e.watch.voids(x.faults) != 0 {
+	if x.pass.TimeTCP {
+		x.tcpMicros = d.TCPMicros
+	}
+	if x.patient() && !e.hasTimeToSpare(x.account) {
+		x.spare, x.wanted = false, 0
+	}
+	if x.over(p, e.agreement, e.budget) || e.watch.voids(x.faults) != 0 {
 		e.finishTiming(x, out)
 		return
 	}
@@ -302,6 +312,7 @@ func (e *engine) end(x *exchange, out *outbox) {
 	x.ended = true
 	x.carry = x.mayCarry && e.load.tooBusyToCheck(x.pass.KeyForm)
 	x.outcome = outcome{began: x.began, status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
+	x.outcome.tcpMicros = x.tcpMicros
 	if x.data != nil {
 		x.outcome.limit, x.outcome.slow = x.data.limit, x.data.slow
 	}

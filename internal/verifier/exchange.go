@@ -35,11 +35,12 @@ type exchange struct {
 	carry    bool       // and it has ended while the verifier was behind
 	data     *dataProof // nil if only the key is proven
 
-	probes   []probe
-	drawn    stamp.Reading // from before the outstanding probe left
-	progress wire.Progress // as the outstanding probe tells it
-	answered int           // the probe with this index is the one outstanding
-	ended    bool
+	tcpMicros uint32 // if the pass asks for it
+	probes    []probe
+	drawn     stamp.Reading // from before the outstanding probe left
+	progress  wire.Progress // as the outstanding probe tells it
+	answered  int           // the probe with this index is the one outstanding
+	ended     bool
 	// silent marks one that ran out of time. Nobody has just asked for its
 	// report, so that is kept and not sent.
 	silent  bool
@@ -71,6 +72,7 @@ type outcome struct {
 	addr       [16]byte
 	signature  [sig.Size]byte
 	shelved    uint32 // its number on the account's shelf, if it is wire.Unchecked
+	tcpMicros  uint32
 	status     wire.Status
 	// reachable says that the address answered a probe, and so was not forged.
 	reachable bool
@@ -84,7 +86,7 @@ func (o *outcome) report(verifier string, run uint64, carried *wire.Carried) wir
 	}
 	return wire.Report{
 		Verifier: verifier, Run: run, Status: o.status, RTT: o.rtt, Data: o.data, Limit: o.limit, Slow: o.slow,
-		Addr: netip.AddrFrom16(o.addr).Unmap(), Signature: o.signature, Carried: carried,
+		Addr: netip.AddrFrom16(o.addr).Unmap(), Signature: o.signature, Carried: carried, TCP: time.Duration(o.tcpMicros) * time.Microsecond,
 	}
 }
 
@@ -111,11 +113,8 @@ func (x *exchange) enough(agreement, budget time.Duration) bool {
 	if x.data != nil && slices.ContainsFunc(x.probes[:x.answered], x.data.inTime) {
 		return false // each probe that it is spared would count as slow
 	}
-	if x.marginal(agreement) || x.answered < int(x.wanted) {
-		spent := x.probes[x.answered-1].arrived - x.began
-		if spent+spent/time.Duration(x.answered) <= budget {
-			return false
-		}
+	if (x.marginal(agreement) || x.answered < int(x.wanted)) && x.fits(budget) {
+		return false
 	}
 	return x.answered >= wire.UsualProbes || x.answered == 2 && (x.probes[0].trip()-x.probes[1].trip()).Abs() <= agreement
 }
@@ -133,6 +132,9 @@ func (x *exchange) marginal(agreement time.Duration) bool {
 }
 
 func (x *exchange) status(agreement time.Duration) wire.Progress {
+	if x.pass.Patience > 0 { // Its report says when it has had enough.
+		return wire.Open
+	}
 	return x.compare(agreement/2, agreement*2/3)
 }
 
@@ -156,6 +158,14 @@ func (x *exchange) compare(under, over time.Duration) wire.Progress {
 // fall with more answers. In a proof of data it would choose which answers count.
 func (x *exchange) stopped(answer *wire.Packet) bool {
 	return answer.Stop && x.answered >= 2 && x.data == nil
+}
+
+// over reports whether that answer is the last.
+func (x *exchange) over(answer *wire.Packet, agreement, budget time.Duration) bool {
+	if x.patient() {
+		return x.enoughPatience(budget, x.stopped(answer))
+	}
+	return x.stopped(answer) || x.enough(agreement, budget)
 }
 
 // outstanding returns the probe that waits for its answer.

@@ -16,6 +16,7 @@ func (c *check) addTrial(ask *api.Ask, disguise geo.Point) {
 		at, passes = c.Position, c.trial.PassHonest
 	}
 	ask.Hint, ask.NearKm, ask.Device = nil, &c.trial.NearKm, &api.DevicePosition{Position: api.Point(at), AccuracyKm: deviceAccuracyKm}
+	ask.PatienceMs, c.line.PatienceMs = c.trial.PatienceMs, c.trial.PatienceMs
 	ask.Network = c.generator.path(at).Map.Network
 	if ask.Reference = api.ReferenceFail; c.rng.Float64() < passes {
 		ask.Reference = api.ReferencePass

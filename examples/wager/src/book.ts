@@ -2,7 +2,9 @@
 
 import { randomUUID } from "node:crypto";
 
-import { type Ask, type Client, freshUntil, type Gate, GateError, type Location, type Preparation, ProblemError } from "@regioncheck/sdk";
+import {
+  type Ask, type Client, freshUntil, type Gate, GateError, type Location, type Network, type Preparation, ProblemError,
+} from "@regioncheck/sdk";
 import type { Assignment } from "@regioncheck/sdk/browser";
 import { z } from "zod";
 
@@ -10,6 +12,9 @@ const tenant = "northline";
 const region = "US-CO";
 /** A challenge lives 30 s, and its submission may be repeated for as long again. */
 const openForMs = 60_000;
+
+/** A check stops as soon as it meets the limit, so only a bettor who would otherwise be refused waits this long. */
+const patienceMs = 1500;
 
 // These stand for a regulator's rules on rechecks. A rule that `regioncheck region recheck` sets applies too, and is signed.
 /** No session outlasts this, however far from the border it is. */
@@ -60,7 +65,14 @@ export interface Rules {
   regionHash: string;
   /** How near to the state timing must put a bettor who is not confirmed. */
   nearKm: number;
+  /** The kind of network that an address is on, and the limits for those kinds that are faster than the slowest. */
+  networkOf?: (address: string) => Network;
+  nearKmOn?: Partial<Record<Network, number>>;
+  /** How much later than TCP the key may answer. A proxy leaves such a gap. */
+  maxTcpGapMs?: number;
 }
+
+type LimitedAsk = Ask & { near_km: number };
 
 /** The bet needs a new location check first. */
 export class RecheckError extends Error {}
@@ -72,7 +84,7 @@ export class OtherDeviceError extends Error {
 export class Book {
   // These stand for tables in the sportsbook's database.
   readonly #keys = new Map<string, string>();
-  readonly #sessions = new Map<string, { ask: Ask; challenge: string; submitted: Set<string> }>();
+  readonly #sessions = new Map<string, { ask: LimitedAsk; challenge: string; submitted: Set<string> }>();
   /** Each player's newest verdict. It outlasts their sessions, so that opening another clears no doubt about travel. */
   readonly #newest = new Map<string, { session: string; verdict: string }>();
   /** The session that each player opened last. No other may bet, or end its check, which began from an older verdict. */
@@ -93,7 +105,8 @@ export class Book {
   async open({ player, subjectKey, device, prepared }: Visit, address: string): Promise<Opened> {
     const session = randomUUID();
     if ((this.#keys.get(player) ?? subjectKey) === subjectKey) this.#lastOpened.set(player, session);
-    const ask: Ask = {
+    const network = this.rules.networkOf?.(address);
+    const ask: LimitedAsk = {
       region,
       subject: player,
       subject_key: subjectKey,
@@ -102,7 +115,10 @@ export class Book {
       fresh_seconds: longestSeconds,
       // With these the service signs the decision, so the log shows why each bet was taken.
       device: device && { position: { lat: device.lat, lon: device.lon }, accuracy_km: device.accuracy_m / 1000 },
-      near_km: this.rules.nearKm,
+      network,
+      near_km: (network && this.rules.nearKmOn?.[network]) ?? this.rules.nearKm,
+      patience_ms: patienceMs,
+      max_tcp_gap_ms: this.rules.maxTcpGapMs,
       previous: this.#newest.get(player)?.verdict,
       prepared,
     };
@@ -146,7 +162,7 @@ export class Book {
       throw new RecheckError("the player's last check is not this session's");
     }
     if (ask.expect_address !== address) throw new RecheckError("the bet comes from another address than the last check");
-    const { regionHash, nearKm } = this.rules;
+    const [{ regionHash }, nearKm] = [this.rules, ask.near_km];
     const want = { tenant, region, regionHash, subject: player, subjectKey, address, context: session };
     const found = await this.gate.locate(newest.verdict, want, nearKm).catch((error: unknown) => {
       // The verdict is too old, or is of another key or border.

@@ -2,10 +2,11 @@ import { type Preparation, Prover } from "@regioncheck/sdk/browser";
 
 import type { Decision, Glance, Opened, Proof, Proved, Slip, Visit } from "./book.js";
 
-const doubts = {
+const words = {
   other_address: "The probes came from another address than the bet",
   unmeasured: "The probes did not get through",
   too_far: "Timing does not put the key near Colorado",
+  tcp_gap: "The connection may go through a proxy",
   in_zone: "No bets can be taken in this place",
   zones_unproven: "The device may be in a place where no bets can be taken",
   impossible_travel: "The last check was too far from here",
@@ -87,7 +88,7 @@ async function read<T>(response: Response): Promise<T> {
   return answer as T;
 }
 
-function describe(bet: string, { taken, result, nearKm, doubt, recheckInSeconds, claims }: Decision, checked: boolean): void {
+function describe(bet: string, { taken, result, nearKm, doubts, recheckInSeconds, claims }: Decision, checked: boolean): void {
   const meaning = {
     confirmed: `Confirmed: the key was at least ${Math.floor(claims.min_km_inside ?? 0)} km inside Colorado.`,
     near: `Near: the device is in Colorado, and the key was within ${nearKm} km of it. That rules out a farther proxy, but not a neighbouring state.`,
@@ -97,7 +98,8 @@ function describe(bet: string, { taken, result, nearKm, doubt, recheckInSeconds,
   show(taken ? "taken" : "refused", taken ? title : "Bet not taken", {
     Bet: bet,
     Result: meaning[result],
-    ...(doubt && { Doubt: doubts[doubt] }),
+    ...(doubts.length > 0 && { Doubts: doubts.map((doubt) => words[doubt]).join(". ") }),
+    ...(claims.travel?.clears_at && { "Try again": `After ${new Date(1000 * claims.travel.clears_at).toLocaleString()}` }),
     Verdict: claims.reason ? `${claims.outcome} (${claims.reason})` : claims.outcome,
     ...(taken && { Session: `${checked ? "Checked just now" : "Checked earlier"}, and again in ${recheckInSeconds} s` }),
   });

@@ -1,6 +1,7 @@
 // Serves the page and the book on this machine. The settings are those that `regionlab demo --stay` prints.
 
 import { readFileSync } from "node:fs";
+import { BlockList, isIPv6 } from "node:net";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 
@@ -20,8 +21,12 @@ const { values: flags } = parseArgs({
     lab: { type: "boolean" },
     // The demo's Colorado. `regioncheck region inspect FILE` prints a border's hash.
     border: { type: "string", default: "f6071603e517dc313dd87d3905dd6c428da0f9827795c00a56f9377e111bde3f" },
-    // 99% of homes on broadband prove this much.
+    // What homes and phones can prove. `regioncheck audit compare` suggests a book's own.
     "near-km": { type: "string", default: "2500" },
+    "mobile-km": { type: "string", default: "5000" },
+    // A carrier's addresses, such as 172.56.0.0/16. A real book has a database of addresses.
+    mobile: { type: "string", multiple: true, default: [] },
+    "max-tcp-gap-ms": { type: "string" },
   },
 });
 const { REGIONCHECK_URL: urls, REGIONCHECK_API_KEY: apiKey, REGIONCHECK_CA: caFile } = process.env;
@@ -31,7 +36,16 @@ if (!urls || !apiKey) {
 }
 const client = new Client({ urls: urls.split(","), apiKey, ca: caFile ? readFileSync(caFile, "utf8") : undefined });
 const gate = new Gate({ keys: () => client.keys(), lab: flags.lab });
-const book = new Book(client, gate, { regionHash: flags.border, nearKm: Number(flags["near-km"]) });
+const familyOf = (address: string) => (isIPv6(address) ? "ipv6" : "ipv4");
+const carriers = new BlockList();
+for (const [address = "", bits] of flags.mobile.map((prefix) => prefix.split("/"))) carriers.addSubnet(address, Number(bits), familyOf(address));
+const book = new Book(client, gate, {
+  regionHash: flags.border,
+  nearKm: Number(flags["mobile-km"]),
+  networkOf: (address) => (carriers.check(address, familyOf(address)) ? "mobile" : "cable"),
+  nearKmOn: { cable: Number(flags["near-km"]) },
+  maxTcpGapMs: Number(flags["max-tcp-gap-ms"] ?? (flags.lab ? 10_000 : 8)), // The lab's relay is itself a proxy.
+});
 
 /** Behind a load balancer, use the address that it reports. */
 const addressOf = (c: Context) => getConnInfo(c).remote.address ?? "";

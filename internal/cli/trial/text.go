@@ -53,6 +53,11 @@ func (r *Region) write(w io.Writer) {
 			fmt.Fprint(w, "-\ttoo few passes\t-\n")
 		}
 	}
+	for _, each := range append([]*Region{r}, r.Networks...) {
+		if each.TCPGapMs != 0 {
+			fmt.Fprintf(w, "\n  Of %s passes with a gap, 99%% meet a max_tcp_gap_ms of %d.\n", cmp.Or(each.Network, "all"), each.TCPGapMs)
+		}
+	}
 }
 
 func (l Limit) differs(other Limit) bool {

@@ -32,7 +32,8 @@ type Check struct {
 	Doubt             api.Doubt
 	Reference         api.Reference
 	// LeastKm is the least near_km at which it would have been taken. It is infinite if there is none.
-	LeastKm float64
+	LeastKm  float64
+	TCPGapMs *float64
 }
 
 // DoubtStale is the doubt of a check that would have been taken, but whose life was over when it was saved, as it can be at
@@ -56,6 +57,7 @@ func CheckOf(rec *record.Record, savedMs int64, nearKm *float64) (Check, bool) {
 		return decided, doubt
 	}
 	c := Check{Challenge: f.Challenge, Region: strings.Clone(f.Region), Network: f.Network, Reference: f.Reference, LeastKm: math.Inf(1)}
+	c.TCPGapMs = f.TCPGapMs
 	c.Decision, c.Doubt = decide(api.MaxNearKm)
 	switch c.Decision {
 	case api.DecisionConfirmed:
@@ -120,12 +122,16 @@ type Region struct {
 	Limits  []Limit       `json:"limits"`
 	// Suggested is the lowest limit at which the distance refuses at most 2% of the reference's passes. It needs 50 that some limit takes.
 	Suggested *Limit `json:"suggested,omitzero"`
+	// TCPGapMs is the lowest max_tcp_gap_ms that 99% of the passes with a gap meet. It needs 100 of those, and is at most 500.
+	TCPGapMs int `json:"tcp_gap_ms,omitzero"`
 	// Networks has the checks whose asks named one.
 	Networks []*Region `json:"networks,omitempty"`
 }
 
 // A suggested limit is a multiple of stepKm, at which at most one in spared is refused.
 const stepKm, spared = 50, 50
+
+const widestGapMs = 500
 
 // Decided counts the checks that have one decision and one doubt.
 type Decided struct {
@@ -169,6 +175,8 @@ type groupTally struct {
 	// byStep is the same for each multiple of stepKm, without those.
 	firstTaken []Counts
 	byStep     [api.MaxNearKm/stepKm + 1]Counts
+	// gaps counts the passes by their gap, in whole milliseconds. The last has all that are wider.
+	gaps [widestGapMs + 2]int
 }
 
 // NewTally returns a tally of the usual limits, and of nearKm too if that is set.
@@ -194,6 +202,9 @@ func (t *Tally) addTo(g group, c *Check) {
 	if r == nil {
 		r = &groupTally{Region: Region{Region: g.region, Network: g.network}, firstTaken: make([]Counts, len(t.limits)+1)}
 		t.groups[g] = r
+	}
+	if c.TCPGapMs != nil && c.Reference == api.ReferencePass {
+		r.gaps[int(min(math.Ceil(*c.TCPGapMs), widestGapMs+1))]++
 	}
 	if c.LeastKm <= api.MaxNearKm {
 		r.byStep[int(math.Ceil(c.LeastKm/stepKm))].add(c.Reference)
@@ -252,7 +263,24 @@ func (g *groupTally) sum(limits []float64) *Region {
 		r.Limits = append(r.Limits, limit)
 	}
 	r.Suggested = g.suggest(limit.PassesRefused)
+	r.TCPGapMs = g.usualGapMs()
 	return &r
+}
+
+func (g *groupTally) usualGapMs() int {
+	all, over := 0, 0
+	for _, count := range g.gaps {
+		all += count
+	}
+	if all < 100 || g.gaps[widestGapMs+1] > all/100 {
+		return 0
+	}
+	for ms := widestGapMs + 1; ms > 1; ms-- {
+		if over += g.gaps[ms]; over > all/100 {
+			return ms
+		}
+	}
+	return 1
 }
 
 // raise returns a limit that takes some more checks than a lower one.

@@ -126,7 +126,7 @@ func TestAReportListsAFewDisagreementsAndCountsAll(t *testing.T) {
 func TestEachKindOfNetworkGetsALimitOfItsOwn(t *testing.T) {
 	tally := trial.NewTally(nil)
 	add := func(network api.Network, reference api.Reference, km float64) {
-		tally.Add(&trial.Check{Region: "US-CO", Network: network, Decision: api.DecisionNear, Reference: reference, LeastKm: km})
+		tally.Add(&trial.Check{Region: "US-CO", Network: network, Decision: api.DecisionNear, Reference: reference, LeastKm: km, TCPGapMs: new(km / 100)})
 	}
 	for i := range 100 {
 		add(api.NetworkCable, api.ReferencePass, 1010+10*float64(i))
@@ -138,4 +138,5 @@ func TestEachKindOfNetworkGetsALimitOfItsOwn(t *testing.T) {
 	var text strings.Builder
 	(&trial.Report{Regions: tally.Regions()}).Write(&text)
 	assert.Contains(t, text.String(), "  all\t302\t6800\t2.5%\t100.0%\n  cable\t201\t2000\t1.0%\t20.0%\n  mobile\t100\t6900\t2.0%\t0.0%\n  satellite\t1\t-\ttoo few passes")
+	assert.Contains(t, text.String(), "Of mobile passes with a gap, 99% meet a max_tcp_gap_ms of 70.")
 }

@@ -116,6 +116,7 @@ func Doubts(f *api.Finding, limits Limits, d *api.StatedDevice) (doubts []api.Do
 	note(api.DoubtOtherAddress, mismatch || !atAddress && len(f.Addresses) > 0)
 	note(api.DoubtUnmeasured, !mismatch && (unbounded || !atAddress && len(f.Addresses) == 0))
 	note(api.DoubtTooFar, !confirmed && !unbounded && boundKm > limits.NearKm)
+	note(api.DoubtTCPGap, HasTCPGap(f) && (f.TCPGapMs != nil || !unbounded))
 	note(api.DoubtInZone, inZone)
 	note(api.DoubtImpossibleTravel, f.Travel != nil && f.Travel.Impossible)
 	note(api.DoubtDeviceFlagged, f.Device != nil && len(f.Device.Flags) > 0)
@@ -126,6 +127,11 @@ func Doubts(f *api.Finding, limits Limits, d *api.StatedDevice) (doubts []api.Do
 	note(api.DoubtDeviceContradicted, inside && (f.Within != nil || !unbounded) && isContradicted(f, d))
 	note(api.DoubtZonesUnproven, !inZone && !ClearOfZones(f, limits.ZonesByDevice))
 	return doubts
+}
+
+// HasTCPGap reports whether the ask had a limit on the gap that is not shown to be met. A key that is proven inside has no need to.
+func HasTCPGap(f *api.Finding) bool {
+	return f.MaxTCPGapMs != 0 && f.Outcome != api.Confirmed && (f.TCPGapMs == nil || *f.TCPGapMs > float64(f.MaxTCPGapMs))
 }
 
 // StatedDoubt returns any doubt that comes from the ask's previous verdict, or from its device's flags or date.

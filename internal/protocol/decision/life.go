@@ -45,5 +45,5 @@ func MisleadsOlderGates(f *api.Finding) bool {
 	case f.Outcome == api.Confirmed:
 		return f.Rule >= api.DiscsRule && ConfirmedDoubt(f, f.Device) != ""
 	}
-	return StatedDoubt(f) != "" || f.Device != nil && f.Device.Excluded
+	return StatedDoubt(f) != "" || f.Device != nil && f.Device.Excluded || HasTCPGap(f)
 }

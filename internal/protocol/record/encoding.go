@@ -30,6 +30,7 @@ var (
 		"", api.DoubtOtherAddress, api.DoubtUnmeasured, api.DoubtTooFar, api.DoubtNoDevice,
 		api.DoubtDeviceOutside, api.DoubtDeviceVague, api.DoubtDeviceContradicted,
 		api.DoubtInZone, api.DoubtZonesUnproven, api.DoubtImpossibleTravel, api.DoubtDeviceFlagged, api.DoubtDeviceStale,
+		api.DoubtTCPGap,
 	}
 )
 

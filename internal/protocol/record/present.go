@@ -57,7 +57,7 @@ func (rec *Record) Finding() api.Finding {
 	f.NearKm, f.Reference = terms.NearKm, terms.Reference
 	if terms.HasExtras() {
 		f.Trigger, f.Recheck, f.Zones = terms.Trigger, terms.Recheck, rec.zones()
-		f.Network = terms.Link.Network
+		f.Network, f.PatienceMs = terms.Link.Network, terms.Link.PatienceMs
 		f.LifeSeconds = new(decision.LifeSeconds(&f, int64(terms.FreshSeconds)))
 	}
 	if terms.NearKm != nil && (terms.ByDiscs || terms.HasLink()) { // Any other's token stays as it was first signed.
@@ -70,6 +70,9 @@ func (rec *Record) Finding() api.Finding {
 func (rec *Record) measuredAndStated() api.Finding {
 	f := rec.measured()
 	f.Device = rec.device()
+	if f.MaxTCPGapMs = rec.Challenge.Link.MaxTCPGapMs; f.MaxTCPGapMs != 0 {
+		f.TCPGapMs = rec.tcpGapMs()
+	}
 	f.Travel = decision.TravelOf(rec.Challenge.Origin, &f, rec.Challenge.IssuedMs/1000)
 	return f
 }
@@ -134,6 +137,22 @@ func (rec *Record) addresses() (texts []string) {
 	return texts
 }
 
+// tcpGapMs takes the second least, since a proxy is in the way of all verifiers and jitter is not. So one liar cannot
+// narrow it, and withholding a report can only widen it.
+func (rec *Record) tcpGapMs() *float64 {
+	gaps := make([]time.Duration, 0, api.MaxVerifiers)
+	for i := range rec.Measurements {
+		if report, valid := rec.Measurements[i].validReport(rec.Challenge.Picks[i].Verifier); valid && report.TCP != 0 {
+			gaps = append(gaps, max(report.RTT-report.TCP, 0))
+		}
+	}
+	if len(gaps) < 2 {
+		return nil
+	}
+	slices.Sort(gaps)
+	return new(float64(gaps[1].Microseconds()) / 1000)
+}
+
 // Evidence returns the record's evidence in readable form. body is the record's encoding, as saved.
 func (rec *Record) Evidence(body []byte) *api.Evidence {
 	measurements := make([]api.Measurement, len(rec.Measurements))
@@ -149,6 +168,7 @@ func (rec *Record) Evidence(body []byte) *api.Evidence {
 		m.Report = w.Report
 		if report, valid := w.ValidReport(); valid {
 			m.RTTMicros, m.Address = report.RTT.Microseconds(), report.Addr.String()
+			m.TCPMicros = report.TCP.Microseconds()
 		}
 	}
 	return &api.Evidence{Measurements: measurements, Record: body}

@@ -38,7 +38,11 @@ func (rec *Record) parse(i int) (wire.Report, error) {
 	if !rec.carries && wire.StatusOf(rec.Measurements[i].Report) == wire.Unchecked {
 		return wire.Report{}, wire.ErrMalformed
 	}
-	return wire.ParseReportFrom(rec.Measurements[i].Report, rec.Challenge.Picks[i].Verifier)
+	report, err := wire.ParseReportFrom(rec.Measurements[i].Report, rec.Challenge.Picks[i].Verifier)
+	if report.TCP != 0 && rec.Challenge.Link.MaxTCPGapMs == 0 { // Release 0.7.0 must judge such a record alike.
+		return wire.Report{}, wire.ErrVersion
+	}
+	return report, err
 }
 
 // ValidReport returns the report if it gives a disc. Before Decide, that is any which claims a round trip.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/pki/mac"
 	"regioncheck/internal/pki/sig"
 )
@@ -16,11 +17,17 @@ const (
 	dataFlag      = 2
 	countFlag     = 4 // only with dataFlag
 	carryFlag     = 4 // only without it
-	deadlineFlag  = 8
+	deadlineFlag  = 8 // only with dataFlag
+	tcpFlag       = 8 // only without it
 	formShift     = 4 // the key's form is above those flags
+	patientFlag   = 64
 	testFlag      = 128
 	neededBits    = 24 // of microseconds, under 40 of the deadline's milliseconds
 	mostNeeded    = 1<<neededBits - 1
+	// A patient pass gives up the lowest patienceBits of the needed round trip, which are 3 km, for its patience.
+	patienceBits = 5
+	patienceMask = 1<<patienceBits - 1
+	patienceStep = api.MinPatienceMs * time.Millisecond
 
 	// PassSize is the length of an encoded pass.
 	PassSize = passTermsSize + passTagSize
@@ -48,8 +55,13 @@ type Pass struct {
 	Count bool
 	// Carry allows an Unchecked report. It has no effect with Data.
 	Carry bool
-	// SignDeadline has the report's signature cover Deadline too. See AppendSigned.
+	// SignDeadline has the report's signature cover Deadline too. See AppendSigned. It needs Data.
 	SignDeadline bool
+	// TimeTCP has a report over WebSocket give TCP's round trip. It has no effect with Data, and needs cluster version 4.
+	TimeTCP bool
+	// Patience, if set, is how long a verifier with time to spare probes until its bound is within Needed. It is rounded down
+	// to 100 ms, and Needed to 32 µs. It needs cluster version 4.
+	Patience time.Duration
 	// Test marks a coordinator's own test, whose report is never submitted for a verdict. It needs cluster version 2.
 	Test bool
 	// Needed is about the longest round trip that would prove the prover's claim, or 0. Near it, the verifier makes up
@@ -96,13 +108,21 @@ func (i *PassIssuer) Issue(p Pass) []byte {
 	if p.Carry && !p.Data {
 		b[0] |= carryFlag
 	}
-	if p.SignDeadline {
+	if p.SignDeadline && p.Data {
 		b[0] |= deadlineFlag
+	}
+	if p.TimeTCP && !p.Data {
+		b[0] |= tcpFlag
+	}
+	needed := uint64(min(max(p.Needed.Microseconds(), 0), mostNeeded))
+	if p.Patience >= patienceStep {
+		b[0] |= patientFlag
+		needed = needed&^patienceMask | uint64(min(p.Patience/patienceStep, patienceMask))
 	}
 	if p.Test {
 		b[0] |= testFlag
 	}
-	binary.BigEndian.PutUint64(b[1:], uint64(max(p.Deadline.Milliseconds(), 0))<<neededBits|uint64(min(max(p.Needed.Microseconds(), 0), mostNeeded)))
+	binary.BigEndian.PutUint64(b[1:], uint64(max(p.Deadline.Milliseconds(), 0))<<neededBits|needed)
 	tag := i.tag(&p, b[:passTermsSize])
 	copy(b[passTermsSize:], tag[:])
 	return b
@@ -119,16 +139,21 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 	p := Pass{
 		Challenge:    hello.Challenge,
 		SubjectKey:   hello.SubjectKey,
-		KeyForm:      sig.Form(b[0] &^ testFlag >> formShift),
+		KeyForm:      sig.Form(b[0] &^ (testFlag | patientFlag) >> formShift),
 		Run:          run,
 		Deadline:     time.Duration(times>>neededBits) * time.Millisecond,
 		Priority:     b[0]&priorityFlag != 0,
 		Data:         b[0]&dataFlag != 0,
 		Count:        b[0]&(dataFlag|countFlag) == dataFlag|countFlag,
 		Carry:        b[0]&(dataFlag|carryFlag) == carryFlag,
-		SignDeadline: b[0]&deadlineFlag != 0,
+		SignDeadline: b[0]&(dataFlag|deadlineFlag) == dataFlag|deadlineFlag,
+		TimeTCP:      b[0]&(dataFlag|tcpFlag) == tcpFlag,
 		Test:         b[0]&testFlag != 0,
 		Needed:       time.Duration(times&mostNeeded) * time.Microsecond,
+	}
+	if b[0]&patientFlag != 0 {
+		p.Patience = time.Duration(times&patienceMask) * patienceStep
+		p.Needed = time.Duration(times&mostNeeded&^patienceMask) * time.Microsecond
 	}
 	if tag := i.tag(&p, b[:passTermsSize]); !hmac.Equal(tag[:], b[passTermsSize:]) {
 		return Pass{}, false

@@ -17,6 +17,8 @@ const (
 	MaxName = 64
 	// MaxReport is the length of the longest report that carries no answers.
 	MaxReport = 2 + 8 + 4 + 5 + 1 + 16 + 1 + MaxName + sig.Size
+	// TCPVersion is that of a report that gives TCP's round trip.
+	TCPVersion = 4
 	// MaxRTT is the longest round trip that a report can hold, over an hour.
 	MaxRTT = math.MaxUint32 * time.Microsecond
 )
@@ -85,6 +87,9 @@ type Report struct {
 	// were not shown to be answered from the data within it. It has a meaning only if the status is Measured.
 	Limit time.Duration
 	Slow  uint8
+	// TCP is the least round trip that the kernel measured on the prover's connection, in whole microseconds. It is zero
+	// unless the pass asked for it, and never goes with Data. It bounds nothing: whoever ends the connection decides it.
+	TCP time.Duration
 	// Addr is where the probes went and the answers came from.
 	Addr netip.Addr
 	// Signature is the verifier's signature of AppendSigned.
@@ -127,6 +132,8 @@ func (r Report) appendBody(b []byte) []byte {
 		version = CountVersion
 	} else if r.Data {
 		version = DataVersion
+	} else if r.TCP >= time.Microsecond {
+		version = TCPVersion
 	}
 	b = binary.BigEndian.AppendUint64(append(b, version, byte(r.Status)), r.Run)
 	b = binary.BigEndian.AppendUint32(b, uint32(micros))
@@ -136,7 +143,10 @@ func (r Report) appendBody(b []byte) []byte {
 	addr := r.Addr.Unmap()
 	full, size := addr.As16(), addr.BitLen()/8
 	b = append(append(b, byte(size)), full[len(full)-size:]...)
-	return append(append(b, byte(len(r.Verifier))), r.Verifier...)
+	if b = append(append(b, byte(len(r.Verifier))), r.Verifier...); version == TCPVersion {
+		b = binary.BigEndian.AppendUint32(b, uint32(min(r.TCP, MaxRTT).Microseconds()))
+	}
+	return b
 }
 
 // ParseReport decodes a report, and does not check its signature. Every report
@@ -145,27 +155,29 @@ func ParseReport(b []byte) (Report, error) { return ParseReportFrom(b, "") }
 
 // ParseReportFrom is ParseReport, and allocates nothing if the report is in the name of the likely verifier.
 func ParseReportFrom(b []byte, likely string) (Report, error) {
-	if len(b) > 0 && (b[0] < Version || b[0] > CountVersion) {
+	if len(b) > 0 && (b[0] < Version || b[0] > TCPVersion) {
 		return Report{}, ErrVersion
 	}
 	var (
-		r             Report
-		micros, limit uint32
-		addr, name    cryptobyte.String
+		r                  Report
+		micros, limit, tcp uint32
+		addr, name         cryptobyte.String
 	)
 	s := cryptobyte.String(b)
 	ok := s.Skip(1) && s.ReadUint8((*uint8)(&r.Status)) && s.ReadUint64(&r.Run) && s.ReadUint32(&micros) &&
 		(b[0] != CountVersion || s.ReadUint32(&limit) && limit > 0 && s.ReadUint8(&r.Slow)) &&
-		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name) && s.CopyBytes(r.Signature[:])
+		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name) &&
+		(b[0] != TCPVersion || s.ReadUint32(&tcp) && tcp > 0) && s.CopyBytes(r.Signature[:])
 	if ok && r.Status == Unchecked {
 		var size int
 		r.Carried, size = ReadCarried(s)
-		ok = r.Carried != nil && b[0] == Version && s.Skip(size)
+		ok = r.Carried != nil && (b[0] == Version || b[0] == TCPVersion) && s.Skip(size)
 	}
 	if !ok || !s.Empty() || r.Status < Measured || r.Status > Unchecked || len(name) == 0 || len(name) > MaxName {
 		return Report{}, ErrMalformed
 	}
-	r.Data, r.Limit = b[0] != Version, time.Duration(limit)*time.Microsecond
+	r.Data, r.Limit = b[0] == DataVersion || b[0] == CountVersion, time.Duration(limit)*time.Microsecond
+	r.TCP = time.Duration(tcp) * time.Microsecond
 	if r.Addr, ok = netip.AddrFromSlice(addr); !ok || r.Addr.Is4In6() || r.Status == NoData && !r.Data {
 		return Report{}, ErrMalformed
 	}

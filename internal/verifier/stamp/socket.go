@@ -36,6 +36,8 @@ type Datagram struct {
 	At time.Duration
 	// Stamped says that At comes from the kernel's stamp, and not from a reading of the clock.
 	Stamped bool
+	// TCPMicros is a Stream's, for a message that came over one.
+	TCPMicros uint32
 
 	through int32 // the index of the interface on which it came
 }

@@ -3,6 +3,7 @@ package stamp
 import (
 	"encoding/binary"
 	"io"
+	"math"
 	"net/netip"
 	"time"
 	"unsafe"
@@ -46,6 +47,9 @@ type Stream struct {
 	Stamped bool
 	// Left is no later than the departure of any byte of the last write.
 	Left time.Duration
+	// TCPMicros is the least round trip that TCP had measured at any look, or 0. The kernel forgets its own after some minutes,
+	// and its later samples wait for the prover's answers.
+	TCPMicros uint32
 	// Timed marks the next write as one whose reply is timed.
 	Timed bool
 	// Last marks the next write as the last. The end of the stream then goes in the same segment.
@@ -87,7 +91,11 @@ func (c *Stream) info() (info unix.TCPInfo) {
 // taken first, so a segment that comes during a look is counted by the next, and can only make this stamp later.
 func (c *Stream) look() (segments uint32, stamp time.Duration) {
 	before, stamps := c.segments, c.streams.stamps
-	c.segments, c.looked = c.info().Segs_in, true
+	info := c.info()
+	c.segments, c.looked = info.Segs_in, true
+	if least := info.Min_rtt; least != 0 && least != math.MaxUint32 && (c.TCPMicros == 0 || least < c.TCPMicros) {
+		c.TCPMicros = least
+	}
 	for more := true; more; more = len(stamps.got) == BatchSize {
 		stamps.recvmmsg(uintptr(c.FD))
 		if n := len(stamps.got); n > 0 {

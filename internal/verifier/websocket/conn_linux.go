@@ -151,7 +151,7 @@ func (c *conn) deliver(message []byte) {
 		return
 	}
 	c.greeted = true
-	c.loop.in = append(c.loop.in, stamp.Datagram{Path: stamp.Path{Remote: c.Remote, Stream: c.number}, Data: message, At: c.Arrived, Stamped: c.Stamped})
+	c.loop.in = append(c.loop.in, stamp.Datagram{Path: stamp.Path{Remote: c.Remote, Stream: c.number}, Data: message, At: c.Arrived, Stamped: c.Stamped, TCPMicros: c.TCPMicros})
 }
 
 func closing(status ws.StatusCode, reason string) ws.Frame {

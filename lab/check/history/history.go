@@ -46,6 +46,8 @@ type Check struct {
 	Server bool `json:"server,omitzero"`
 	// Browser says that the prover was one, and answered as slowly.
 	Browser bool `json:"browser,omitzero"`
+	// PatienceMs is the ask's.
+	PatienceMs int `json:"patience_ms,omitzero"`
 	// Prepared counts the connections that it opened ahead, and Unused those to verifiers that it did not call at first.
 	Prepared int `json:"prepared,omitzero"`
 	Unused   int `json:"unused,omitzero"`

@@ -74,13 +74,13 @@ func wait(c *history.Check, verdict *history.Answer) float64 {
 	return verdict.GotMs - c.StartMs - c.HoldMs
 }
 
-// missed reports whether a check had no verdict within 1 s, or 2 s for a server. A refusal is a miss.
+// missed reports whether a check had no verdict within 1 s, or 2 s for a server, and any patience of its ask. A refusal is a miss.
 func missed(c *history.Check, verdict *history.Answer) bool {
 	const bettorMs, serverMs = 1000, 2000
 	if c.Server {
 		return wait(c, verdict) > serverMs
 	}
-	return wait(c, verdict) > bettorMs
+	return wait(c, verdict) > bettorMs+float64(c.PatienceMs)
 }
 
 // ending names how a check ended: by its verdict, or else by its last answer.

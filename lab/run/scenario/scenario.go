@@ -105,7 +105,8 @@ func (s *Scenario) Tenants() []string {
 // Trial has each ask carry a device, near_km and a reference. An honest device gives its true position, and a cheater's
 // fakes one inside the region.
 type Trial struct {
-	NearKm float64 `json:"near_km"`
+	NearKm     float64 `json:"near_km"`
+	PatienceMs int     `json:"patience_ms,omitzero"`
 	// The reference stands for the tenant's present check, which passes these shares at random.
 	PassHonest   float64 `json:"pass_honest"`
 	PassCheaters float64 `json:"pass_cheaters"`

@@ -67,7 +67,7 @@ export type Decision = "confirmed" | "near" | "neither";
 
 /** What is wrong with a verdict or with a device, in the order in which it is looked for. */
 export type Doubt =
-  | "other_address" | "unmeasured" | "too_far" | "in_zone" | "impossible_travel" | "device_flagged" | "device_stale"
+  | "other_address" | "unmeasured" | "too_far" | "tcp_gap" | "in_zone" | "impossible_travel" | "device_flagged" | "device_stale"
   | "no_device" | "device_outside" | "device_vague" | "device_contradicted" | "zones_unproven";
 
 /** The kind of link behind an address, by the tenant's word. `cable` is also for DSL, and for a home of unknown kind. */
@@ -140,6 +140,10 @@ export interface Ask {
   previous?: string;
   trigger?: Trigger;
   network?: Network;
+  /** Lets verifiers probe for up to so long, from 100 to 2000, until the key is proven within `near_km`. */
+  patience_ms?: number;
+  /** Gives the doubt `tcp_gap` unless the key is shown to answer within so long of TCP. It is only for browsers, and needs `near_km`. */
+  max_tcp_gap_ms?: number;
   /** Shortens how long after the challenge's issue its verdict is fresh. */
   fresh_seconds?: number;
   /** A commitment whose data each answer must come from. A browser cannot prove one. */
@@ -202,6 +206,8 @@ export interface Challenge {
   data?: string;
   /** Set if the ask wanted its verdict fresh for longer than the tenant's setting allows. It is that limit. */
   fresh_seconds?: number;
+  /** Set if the verifiers may probe for so long. */
+  patience_ms?: number;
 }
 
 export interface Submission {
@@ -242,12 +248,16 @@ export interface Finding {
   doubt?: Doubt;
   /** All that hold, in their order. They come with rule 5, and with any ask that needed cluster version 4. */
   doubts?: Doubt[];
-  /** These five are the ask's. */
+  /** These seven are the ask's. */
   near_km?: number;
   device?: StatedDevice;
   reference?: Reference;
   trigger?: Trigger;
   network?: Network;
+  patience_ms?: number;
+  max_tcp_gap_ms?: number;
+  /** By how much the key's round trip was longer than TCP's own. A small one does not show that there is no tunnel. */
+  tcp_gap_ms?: number;
   zones?: ZoneFinding;
   travel?: Travel;
   recheck?: Recheck;
@@ -262,6 +272,7 @@ export interface Measurement {
   counted: boolean;
   reason?: string;
   rtt_us?: number;
+  tcp_us?: number;
   radius_km?: number;
   address?: string;
   report?: string;

@@ -4,7 +4,7 @@ import { holdAll } from "./addresses.js";
 import type { Claims, Doubt } from "./api.js";
 import type { CallOptions } from "./deadline.js";
 import { KeyCache, keysLifeMs, refetchPauseMs } from "./keys.js";
-import { boundKm, clearOfZones, confirmedDoubt, type Device, isDevice, type Location, statedDoubt, weigh } from "./locate.js";
+import { boundKm, clearOfZones, confirmedDoubt, type Device, hasTcpGap, isDevice, type Location, statedDoubt, weigh } from "./locate.js";
 import { mismatchOf, mistakeIn, type Want } from "./want.js";
 
 /** The lowest signal speed, in km per ms, that bounds real fibre. */
@@ -130,13 +130,14 @@ export class Gate {
    * a holder of the key was within `km` of the region. That is not CONFIRMED: every neighbouring place is near too,
    * even one that the verdict shows to be outside. Use it only to back or contradict another check of location.
    *
-   * It refuses impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that `pass` does. See `Want.nearDespite`.
+   * It refuses a gap over the ask's limit, impossible travel and a flagged or stale device, and a CONFIRMED for the doubts that `pass` does. See `Want.nearDespite`.
    */
   async near(token: string, want: Want, km: number, options?: CallOptions): Promise<Claims> {
     checkDistance(km);
     const claims = await this.#readAtAddress(token, want, options);
     if (boundKm(claims, want.policy?.min_verifiers) > km) throw new NotNearError(claims, km);
     if (!clearOfZones(claims, want)) throw new NotClearError(claims);
+    if (hasTcpGap(claims)) throw new NotNearError(claims, km, "tcp_gap");
     const { nearDespite = [], confirmedDespite = [] } = want;
     const doubt = claims.outcome === "CONFIRMED" ? confirmedDoubt(claims, [...nearDespite, ...confirmedDespite]) : statedDoubt(claims, nearDespite);
     if (doubt) throw new NotNearError(claims, km, doubt);

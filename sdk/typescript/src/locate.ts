@@ -71,6 +71,7 @@ function doubtsOf(claims: Claims, want: Want, wantedAddress: boolean, nearKm: nu
     other_address: mismatch || (!wantedAddress && seen),
     unmeasured: !mismatch && (bound === Infinity || (!wantedAddress && !seen)),
     too_far: bound > nearKm && bound !== Infinity,
+    tcp_gap: hasTcpGap(claims) && (claims.tcp_gap_ms !== undefined || bound !== Infinity),
     in_zone: inZone,
     ...stated(claims),
     no_device: !device,
@@ -80,6 +81,11 @@ function doubtsOf(claims: Claims, want: Want, wantedAddress: boolean, nearKm: nu
     zones_unproven: !inZone && !clearOfZones(claims, want),
   };
   return (Object.keys(holds) as Doubt[]).filter((doubt) => holds[doubt]);
+}
+
+/** Whether the ask had a limit on the gap that is not shown to be met. A key that is proven inside has no need to. */
+export function hasTcpGap({ outcome, max_tcp_gap_ms, tcp_gap_ms = Infinity }: Claims): boolean {
+  return max_tcp_gap_ms !== undefined && outcome !== "CONFIRMED" && tcp_gap_ms > max_tcp_gap_ms;
 }
 
 function stated({ travel, device }: Claims): Record<StatedDoubt, boolean> {

@@ -17,6 +17,7 @@ const [earliestShare, latestShare] = [0.6, 0.9];
 const leastPauseMs = 1000;
 /** Bounds a check, and a call's wait for its turn. */
 const stepLimitMs = challengeLifeMs;
+const [leastPatienceMs, mostPatienceMs] = [100, 2000];
 
 type KeyedWant = Want & { subjectKey: string };
 
@@ -55,6 +56,13 @@ export interface PreviousStore {
 /** What a check ended with. `news` is the session's count when it began. */
 type Result = { address: string; news: number } & (Obtained | { error: unknown });
 
+/** What one check is for. */
+interface Occasion {
+  address: string;
+  trigger: Trigger;
+  patienceMs?: number;
+}
+
 interface Obtained {
   token: string;
   want: Want;
@@ -66,7 +74,7 @@ interface Obtained {
  * Keeps one subject's newest verdict fresh, so that a wager waits for no check. Close it when the subject leaves.
  *
  * It holds the result of its last check, with the address that was checked. While that is a pass, a timer replaces it before
- * it expires. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is a
+ * it expires, by a patient check. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is a
  * retry-later to the timer's check, which says nothing about the subject. With no pass there is no timer, and the next
  * call checks. Each ask carries the newest verdict, passed or not, so that the service can find impossible travel.
  *
@@ -163,7 +171,7 @@ export class Session {
   /** Needs the turn. */
   async #checkForCaller(left: Cancellation, address: string, trigger: Trigger): Promise<Location> {
     this.#hold();
-    const result = await this.#check(address, trigger, left.toSignal());
+    const result = await this.#check({ address, trigger }, left.toSignal());
     // That one caller has left is no failure for those that wait.
     if ("found" in result || !left.aborted) this.#hold(result);
     if ("error" in result) throw result.error;
@@ -172,7 +180,7 @@ export class Session {
 
   async #refresh(pass: Result): Promise<void> {
     if (this.#current() !== pass) return;
-    const result = await this.#check(pass.address, "timer");
+    const result = await this.#check({ address: pass.address, trigger: "timer", patienceMs: patienceMsAfter(pass) });
     const retryAfterMs = "error" in result && result.error instanceof ProblemError ? result.error.retryAfterMs : undefined;
     const stands = retryAfterMs !== undefined && (await this.#weigh(pass).catch(() => undefined));
     if (stands) this.#hold(pass, Math.max(retryAfterMs, leastPauseMs) * (1 + Math.random()));
@@ -180,34 +188,34 @@ export class Session {
   }
 
   /** Needs the turn. It holds nothing, so a check that goes on after its time is up brings no pass. */
-  async #check(address: string, trigger: Trigger, signal?: AbortSignal): Promise<Result> {
+  async #check(occasion: Occasion, signal?: AbortSignal): Promise<Result> {
     const news = this.#news;
-    const ended = await within({ signal }, stepLimitMs, (left) => this.#obtainNext(address, trigger, left), "the check did not end")
+    const ended = await within({ signal }, stepLimitMs, (left) => this.#obtainNext(occasion, left), "the check did not end")
       .catch((error: unknown) => ({ error }));
-    return { address, news, ...ended };
+    return { address: occasion.address, news, ...ended };
   }
 
   /**
    * If another session stores a verdict during the check, the service has not compared the two. A refusal stands all the
    * same, but a pass is checked again. `replaced` is then the token that the swap did not find.
    */
-  async #obtainNext(address: string, trigger: Trigger, left: Cancellation, replaced?: string): Promise<Obtained> {
+  async #obtainNext(occasion: Occasion, left: Cancellation, replaced?: string): Promise<Obtained> {
     const previous = (await this.#previous.load()) ?? "";
     if (previous === replaced) {
       throw new Error("the store of previous verdicts refused to swap the token that it still loads: it lags, or lacks the subject's row");
     }
-    const ask = await this.#ask(address, trigger, previous);
+    const ask = await this.#ask(occasion, previous);
     const nearKm = ask.near_km;
     const { token, region } = await this.#obtain(ask, left.toSignal());
     left.throwIfAborted();
-    const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address };
+    const want = { ...(this.#config.wants.find((one) => one.region === region) ?? this.#first), address: occasion.address };
     const found = await this.#weigh({ token, want, nearKm }).catch(async (error: unknown) => {
       // At the border a true verdict has no life at all.
       if (error instanceof GateError && error.code === "stale") await this.#remember(token, previous);
       throw error;
     });
     const stored = await this.#remember(token, previous);
-    return stored || found.result === "neither" ? { token, want, nearKm, found } : this.#obtainNext(address, trigger, left, previous);
+    return stored || found.result === "neither" ? { token, want, nearKm, found } : this.#obtainNext(occasion, left, previous);
   }
 
   /** Makes the check, and repeats it without a previous verdict whose signing key has been revoked. */
@@ -242,10 +250,10 @@ export class Session {
     return this.#config.gate.locate(result.token, result.want, result.nearKm);
   }
 
-  async #ask(address: string, trigger: Trigger, previous: string): Promise<Ask & { near_km: number }> {
+  async #ask({ address, trigger, patienceMs }: Occasion, previous: string): Promise<Ask & { near_km: number }> {
     const { wants, nearKm, networkOf, nearKmOn } = this.#config;
     const network = await networkOf?.(address);
-    const { region, subject, subjectKey, context, policy, zonesByDevice } = this.#first;
+    const { region, subject, subjectKey, context, policy, zonesByDevice, maxTcpGapMs } = this.#first;
     return {
       ...(wants.length === 1 ? { region } : { regions: wants.map((want) => want.region) }),
       subject,
@@ -256,6 +264,8 @@ export class Session {
       expect_address: address,
       near_km: (network && nearKmOn?.[network]) ?? nearKm,
       ...(network && { network }),
+      patience_ms: patienceMs,
+      max_tcp_gap_ms: maxTcpGapMs,
       trigger,
       previous: previous === "" ? undefined : previous,
     };
@@ -299,10 +309,18 @@ function follows(claims: Claims, stored: string): boolean {
   }
 }
 
+function leftMsOf({ found: { claims }, want: { maxAgeMs = Infinity } }: Obtained): number {
+  return Math.min(freshUntil(claims), claims.iat * 1000 + maxAgeMs) - Date.now();
+}
+
+/** The patience of a check that nobody waits for. It leaves half of what is left of the pass. */
+function patienceMsAfter(pass: Result): number | undefined {
+  const ms = "error" in pass ? 0 : Math.floor(leftMsOf(pass) / 2);
+  return ms >= leastPatienceMs ? Math.min(ms, mostPatienceMs) : undefined;
+}
+
 /** Undefined unless the result is a pass. */
 function refreshWaitMs(result: Result): number | undefined {
   if ("error" in result || result.found.result === "neither") return undefined;
-  const { found: { claims }, want: { maxAgeMs = Infinity } } = result;
-  const leftMs = Math.min(freshUntil(claims), claims.iat * 1000 + maxAgeMs) - Date.now();
-  return Math.max(leftMs * (earliestShare + (latestShare - earliestShare) * Math.random()), leastPauseMs);
+  return Math.max(leftMsOf(result) * (earliestShare + (latestShare - earliestShare) * Math.random()), leastPauseMs);
 }

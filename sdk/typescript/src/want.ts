@@ -43,6 +43,8 @@ interface Wanted {
    * journal/doubted-confirmations.md.
    */
   confirmedDespite?: ConfirmedDoubt[];
+  /** The widest limit on the gap that the challenge may have been asked with. A gate always holds a verdict to its ask's. */
+  maxTcpGapMs?: number;
   /** The commitment whose blocks must have been located too. */
   data?: string;
   /** The least that the challenge must have asked for. Its `waive` lists the waivers to accept. */
@@ -62,6 +64,7 @@ export type ConfirmedDoubt = (typeof confirmedDoubts)[number];
 const issuer = "regioncheck";
 const noData = "none";
 const [minVerifiers, maxVerifiers] = [4, 8];
+const widestTcpGapMs = 10_000;
 const waivers = ["anchor", "survive_liar"] as const;
 
 type Test = (value: unknown) => boolean;
@@ -83,6 +86,7 @@ const wantMembers: Record<keyof Want, Test> = {
   zonesByDevice: flag,
   nearDespite: (value) => Array.isArray(value) && value.every((name) => statedDoubts.some((doubt) => doubt === name)),
   confirmedDespite: (value) => Array.isArray(value) && value.every((name) => confirmedDoubts.some((doubt) => doubt === name)),
+  maxTcpGapMs: (value) => Number.isInteger(value) && Number(value) >= 1 && Number(value) <= widestTcpGapMs,
   data: text,
   policy: record,
   maxAgeMs: (value) => Number.isFinite(value) && Number(value) > 0,
@@ -135,6 +139,9 @@ export function mismatchOf(claims: Claims, want: Want): string | undefined {
   }
   if (want.zonesHashes && !(claims.zones && want.zonesHashes.includes(claims.zones.hash))) {
     return "the verdict was not judged by a version of the zones that is wanted";
+  }
+  if ((claims.max_tcp_gap_ms ?? Infinity) > (want.maxTcpGapMs ?? Infinity)) {
+    return "the verdict was not asked with the limit on TCP's gap that is wanted";
   }
   // A token states each protection that applied, so one from before they were the default lacks them too.
   const [got, wanted] = [claims.policy ?? {}, want.policy ?? {}];

@@ -58,6 +58,7 @@ test("with a session no wager waits for a check", async (t) => {
   assert.match(await bet(), /closed/);
   assert.deepEqual(asks.map(({ previous }) => previous), [undefined, ...verdicts.slice(0, -1).map(({ token }) => token)]);
   assert.deepEqual([...new Set(asks.map(({ trigger, regions }) => String([trigger, regions])))], ["sign_in,US-NJ,US-CO", "timer,US-NJ,US-CO"]);
+  assert.deepEqual([...new Set(asks.map(({ patience_ms }) => patience_ms))], [undefined, 2000], "only the timer's checks are patient");
   const gaps = asks.slice(1).map(({ at }, i) => at - (asks[i]?.at ?? NaN));
   assert.ok(Math.max(...gaps) - Math.min(...gaps) > 60_000, "the timers are spread");
   assert.ok(asks.every(({ at }) => at <= Date.now() - 600_000), "a closed session makes no check");

@@ -79,6 +79,14 @@ test("a browser that is farther than the book allows is neither, whatever its de
   assert.match(await bet(), /^Bet not taken.*does not put the key near/s);
 });
 
+test("a phone has a limit of its own, and a proxy is one more doubt", async () => {
+  const limits = ["--near-km", "0", "--mobile-km", "20000"];
+  const onPhone = await sportsbook(denver, "broadband", ...limits, "--mobile", "127.0.0.0/8");
+  assert.match(await (await visit(onPhone, denver)).bet(), /^Bet taken.*within 20000 km/s);
+  const proxied = await sportsbook(denver, "broadband", ...limits, "--max-tcp-gap-ms", "8");
+  assert.match(await (await visit(proxied, denver)).bet(), /^Bet not taken.*does not put the key near.*through a proxy/s);
+});
+
 test("an accomplice's key does not pass under a bettor's name", async () => {
   assert.match(await (await visit(inDenver, denver, "ann")).bet(), /^Bet taken/);
   assert.match(await (await visit(inDenver, denver, "ann")).bet(), /enrolled another device/);

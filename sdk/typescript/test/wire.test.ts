@@ -28,9 +28,9 @@ test("the packets that are sent are the protocol's vectors", () => {
 
 test("the protocol's vectors are read", () => {
   assert.deepEqual(wire.parse(probe), { kind: "probe", number: 2, status: 0 });
-  assert.deepEqual(wire.parse(vector("report_packet")), { kind: "report", report: vector("report"), measured: true, address: "192.0.2.7" });
+  assert.deepEqual(wire.parse(vector("report_packet")), { kind: "report", report: vector("report"), measured: true, roundTripUs: 1234, address: "192.0.2.7" });
   const unchecked = new Uint8Array([...vector("report_packet").subarray(0, 26), ...vector("unchecked")]);
-  assert.deepEqual(wire.parse(unchecked), { kind: "report", report: vector("unchecked"), measured: true, address: "192.0.2.7" });
+  assert.deepEqual(wire.parse(unchecked), { kind: "report", report: vector("unchecked"), measured: true, roundTripUs: 1234, address: "192.0.2.7" });
   assert.deepEqual(wire.parse(vector("refusal")), { kind: "refusal" });
 });
 

@@ -2,7 +2,7 @@ import type { Challenge } from "../api.js";
 import { ProverError } from "./errors.js";
 
 /** The part of a challenge that a prover needs. The token can stay with the backend. */
-export type Assignment = Pick<Challenge, "challenge" | "subject_key" | "verifiers" | "expect_address">;
+export type Assignment = Pick<Challenge, "challenge" | "subject_key" | "verifiers" | "expect_address" | "patience_ms">;
 
 /** The bits of an address, as a coordinator writes it or as its bytes with dots between. */
 function bitsOf(address: string): string {

@@ -34,7 +34,7 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
     key,
     sockets,
     // Near verifiers go on until all are done, since their probes keep the browser's threads warm for one another.
-    decided: () => deciding.length > 0 && deciding.every(({ settled, state }) => settled || state === "ended"),
+    decided: () => assignment.patience_ms ? exchanges.filter(meetsLimit).length >= 2 : deciding.length > 0 && deciding.every(({ settled, state }) => settled || state === "ended"),
     changed: () => wake(),
   };
   const call = (some: typeof targets) => some.forEach((target) => exchanges.push(new Exchange(check, target)));
@@ -77,6 +77,11 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
     if (new Set(exchanges.flatMap(({ report }) => (report?.measured ? [report.address] : []))).size > 1) sockets.closeAll();
     else sockets.closePrepared();
   }
+}
+
+/** In a patient check, two such reports prove the key near enough. */
+function meetsLimit({ report, target }: Exchange): boolean {
+  return report?.measured === true && report.roundTripUs <= (target.needed_us ?? 0);
 }
 
 function failed({ state, report }: Exchange): boolean {

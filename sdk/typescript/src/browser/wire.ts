@@ -26,6 +26,7 @@ const signatureSize = 64;
 const maxProbes = 32;
 const refusalSize = 27;
 const keepSize = 28;
+const roundTripAt = 10;
 const addressAt = 14;
 const leastReportSize = 111;
 const mostReportSize = 186;
@@ -45,6 +46,7 @@ export interface Report {
   kind: "report";
   report: Bytes;
   measured: boolean;
+  roundTripUs: number;
   /** The prover's address, as the verifier saw it. */
   address: string;
 }
@@ -104,7 +106,7 @@ export class Wire {
     if (packet[1] === kinds.report && packet.length >= leastReportSize && packet.length <= (unchecked ? mostUncheckedSize : mostReportSize)) {
       const body = packet.subarray(headerSize);
       const address = body.subarray(addressAt + 1, addressAt + 1 + (body[addressAt] ?? 0)).join(".");
-      return { kind: "report", report: body, measured: unchecked || body[1] === statusMeasured, address };
+      return { kind: "report", report: body, measured: unchecked || body[1] === statusMeasured, roundTripUs: body.subarray(roundTripAt, addressAt).reduce((us, byte) => 256 * us + byte, 0), address };
     }
     if (packet[1] === kinds.keep && packet.length === keepSize) return { kind: "keep", seconds: (first << 8) | (packet[headerSize + 1] ?? 0) };
     return packet[1] === kinds.refusal && packet.length === refusalSize ? { kind: "refusal" } : undefined;

@@ -59,6 +59,14 @@ public final class Ask {
     return set("network", kind);
   }
 
+  public Ask patienceMs(int ms) {
+    return set("patience_ms", ms);
+  }
+
+  public Ask maxTcpGapMs(int ms) {
+    return set("max_tcp_gap_ms", ms);
+  }
+
   /** Sets any member by its name in the API. Null is refused, since it would turn a check off. */
   public Ask set(String name, Object value) {
     members.add(name, Json.GSON.toJsonTree(Objects.requireNonNull(value, name)));

@@ -9,7 +9,8 @@ public record Claims(
     String iss, String tenant, String sub, String subjectKey, String context, String challenge, long seq,
     String region, String regionHash, String data, Policy policy, int rule, double speed, int counted,
     String outcome, String reason, Circle within, Double maxKmOutside, Double minKmInside, List<String> addresses,
-    StatedDevice device, Zones zones, Travel travel, Trigger trigger, String network, long iat, long exp, Long lifeSeconds) {
+    StatedDevice device, Zones zones, Travel travel, Trigger trigger, String network, int maxTcpGapMs, Double tcpGapMs,
+    long iat, long exp, Long lifeSeconds) {
 
   /** Everywhere within a radius of a centre. */
   public record Circle(Point centre, double radiusKm) {}

@@ -18,7 +18,7 @@ import regioncheck.GateException.Code;
  * Keeps one subject's newest verdict fresh, so that a wager waits for no check. Close it when the subject leaves.
  *
  * <p>It holds the result of its last check, with the address that was checked. While that is a pass, a timer replaces it before
- * it expires. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is a
+ * it expires, by a patient check. Any later check that fails ends the pass, whether by its verdict or by an error. The one exception is a
  * retry-later to the timer's check, which says nothing about the subject. With no pass there is no timer, and the next
  * call checks. Each ask carries the newest verdict, passed or not, so that the service can find impossible travel.
  *
@@ -31,6 +31,8 @@ public final class Session implements AutoCloseable {
   private static final double LATEST_SHARE = 0.9;
   /** Bounds how often a session checks by itself, however near the border its subject is. */
   private static final long LEAST_PAUSE_MS = 1000;
+  private static final long LEAST_PATIENCE_MS = 100;
+  private static final long MOST_PATIENCE_MS = 2000;
   /** Bounds a check, and a call's wait for its turn. It is a challenge's life. */
   static final Duration STEP_LIMIT = Duration.ofSeconds(30);
 
@@ -43,6 +45,9 @@ public final class Session implements AutoCloseable {
   private interface Work {
     Location run() throws GateException, IOException, InterruptedException;
   }
+
+  /** What one check is for. */
+  private record Occasion(String address, Trigger trigger, long patienceMs) {}
 
   private record Obtained(String token, Want want, double nearKm, Location found) {}
 
@@ -190,7 +195,7 @@ public final class Session implements AutoCloseable {
   /** Needs the turn. */
   private Location checkForCaller(String address, Trigger trigger) throws GateException, IOException, InterruptedException {
     hold(null, 0);
-    Result result = checkNow(address, trigger);
+    Result result = checkNow(new Occasion(address, trigger, 0));
     hold(result, refreshWaitMs(result.verdict()));
     return result.orThrow().found();
   }
@@ -219,7 +224,9 @@ public final class Session implements AutoCloseable {
   }
 
   private void checkOrPostpone(Result pass) throws InterruptedException {
-    Result result = checkNow(pass.address(), Trigger.TIMER);
+    // Nobody waits for this check while half of what is left of the pass remains.
+    long patienceMs = Math.min(gate.lifeLeft(pass.verdict().found().claims(), pass.verdict().want()).toMillis() / 2, MOST_PATIENCE_MS);
+    Result result = checkNow(new Occasion(pass.address(), Trigger.TIMER, patienceMs));
     if (result.failure() instanceof ProblemException problem && problem.retryLater() && weighIfFresh(pass) != null) {
       hold(pass, Math.max(problem.retryAfter().toMillis(), LEAST_PAUSE_MS) * ThreadLocalRandom.current().nextDouble(1, 2));
     } else {
@@ -240,10 +247,11 @@ public final class Session implements AutoCloseable {
    * Needs the turn. It holds nothing, so a check that goes on after its time is up brings no pass. An interrupt gives no
    * result: that one caller has left is no failure for those that wait.
    */
-  private Result checkNow(String address, Trigger trigger) throws InterruptedException {
+  private Result checkNow(Occasion occasion) throws InterruptedException {
+    String address = occasion.address();
     long newsAtStart = news.get();
     try {
-      return new Result(address, newsAtStart, stepLimit.run("the check", () -> obtain(address, trigger, null)), null);
+      return new Result(address, newsAtStart, stepLimit.run("the check", () -> obtain(occasion, null)), null);
     } catch (GateException | IOException | RuntimeException e) {
       return new Result(address, newsAtStart, null, e);
     }
@@ -253,7 +261,8 @@ public final class Session implements AutoCloseable {
    * If another session stores a verdict during the check, the service has not compared the two. A refusal stands all the
    * same, but a pass is checked again. Replaced is then the token that the swap did not find.
    */
-  private Obtained obtain(String address, Trigger trigger, String replaced) throws GateException, IOException, InterruptedException {
+  private Obtained obtain(Occasion occasion, String replaced) throws GateException, IOException, InterruptedException {
+    String address = occasion.address();
     requireTimeLeft();
     String previous = Objects.requireNonNullElse(store.load(), "");
     if (previous.equals(replaced)) {
@@ -261,7 +270,7 @@ public final class Session implements AutoCloseable {
     }
     String network = limits.networkOf().apply(address);
     double nearKm = limits.kmOn(network);
-    Verdict verdict = ask(address, network, trigger, previous);
+    Verdict verdict = ask(occasion, network, previous);
     Want want = wants.stream().filter(one -> one.region().equals(verdict.region())).findFirst().orElse(wants.get(0)).address(address);
     Location found;
     try {
@@ -273,7 +282,7 @@ public final class Session implements AutoCloseable {
       throw e;
     }
     boolean stands = remember(verdict.token(), previous) || found.result() == Decision.NEITHER;
-    return stands ? new Obtained(verdict.token(), want, nearKm, found) : obtain(address, trigger, previous);
+    return stands ? new Obtained(verdict.token(), want, nearKm, found) : obtain(occasion, previous);
   }
 
   /** A check whose time is up must not be made again, nor change the store. */
@@ -284,8 +293,12 @@ public final class Session implements AutoCloseable {
   }
 
   /** Makes the check, and repeats it without a previous verdict whose signing key has been revoked. */
-  private Verdict ask(String address, String network, Trigger trigger, String previous) throws IOException, InterruptedException {
-    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList()).expectAddress(address).nearKm(limits.kmOn(network)).trigger(trigger);
+  private Verdict ask(Occasion occasion, String network, String previous) throws IOException, InterruptedException {
+    Ask ask = wants.get(0).askFor(wants.stream().map(Want::region).toList());
+    ask.expectAddress(occasion.address()).nearKm(limits.kmOn(network)).trigger(occasion.trigger());
+    if (occasion.patienceMs() >= LEAST_PATIENCE_MS) {
+      ask.patienceMs((int) occasion.patienceMs());
+    }
     if (network != null) {
       ask.network(network);
     }
@@ -293,7 +306,7 @@ public final class Session implements AutoCloseable {
       return check.run(previous.isEmpty() ? ask : ask.previous(previous));
     } catch (ProblemException e) {
       if (!previous.isEmpty() && "bad_previous".equals(e.code())) {
-        return ask(address, network, trigger, "");
+        return ask(occasion, network, "");
       }
       throw e;
     }

@@ -30,6 +30,7 @@ public final class Want implements Cloneable {
   private List<String> zonesHashes;
   private String data;
   private Duration maxAge;
+  private Integer maxTcpGapMs;
 
   /** A gate also needs {@link #subjectKey}. An empty context matches only a verdict without one. */
   public Want(String tenant, String subject, String region, String context) {
@@ -85,6 +86,11 @@ public final class Want implements Cloneable {
     return with(want -> want.confirmedDespite = List.of(doubts));
   }
 
+  /** The widest limit on the gap that the challenge may have been asked with. A gate always holds a verdict to its ask's. */
+  public Want maxTcpGapMs(int ms) {
+    return with(want -> want.maxTcpGapMs = ms);
+  }
+
   /** The commitment whose blocks must have been located too. */
   public Want data(String commitment) {
     return with(want -> want.data = Objects.requireNonNull(commitment));
@@ -114,6 +120,7 @@ public final class Want implements Cloneable {
     GateException.require(anySubjectKey == (subjectKey == null), Code.BAD_WANT, "a want needs either subjectKey or anySubjectKey");
     GateException.require(policy.valid(), Code.BAD_WANT, "the policy needs 4 to 8 verifiers, and known waivers of what it does not require");
     GateException.require(maxAge == null || maxAge.compareTo(Duration.ZERO) > 0, Code.BAD_WANT, "maxAge must be above zero");
+    GateException.require(maxTcpGapMs == null || maxTcpGapMs >= 1 && maxTcpGapMs <= 10_000, Code.BAD_WANT, "maxTcpGapMs must be from 1 to 10000");
     boolean known = List.of("impossible_travel", "device_flagged", "device_stale").containsAll(nearDespite);
     GateException.require(known, Code.BAD_WANT, "nearDespite takes only impossible_travel, device_flagged and device_stale");
     GateException.require(AGAINST_CONFIRMED.containsAll(confirmedDespite), Code.BAD_WANT, "confirmedDespite takes only " + AGAINST_CONFIRMED);
@@ -135,6 +142,8 @@ public final class Want implements Cloneable {
     requireSame("data", Objects.requireNonNullElse(claims.data(), "none"), data);
     boolean zonesMatch = zonesHashes == null || claims.zones() != null && zonesHashes.contains(claims.zones().hash());
     GateException.require(zonesMatch, Code.MISMATCH, "the verdict was not judged by a version of the zones that is wanted");
+    boolean gapMatches = maxTcpGapMs == null || claims.maxTcpGapMs() != 0 && claims.maxTcpGapMs() <= maxTcpGapMs;
+    GateException.require(gapMatches, Code.MISMATCH, "the verdict was not asked with the limit on TCP's gap that is wanted");
     GateException.require(claims.policy().meets(policy), Code.MISMATCH, "the verdict's policy is weaker than the one wanted");
   }
 
@@ -163,7 +172,7 @@ public final class Want implements Cloneable {
   /** Returns the doubt for which near refuses a verdict, or null. */
   String doubtAgainstNear(Claims claims) {
     if (!"CONFIRMED".equals(claims.outcome())) {
-      return Weighing.statedDoubt(claims, nearDespite);
+      return Weighing.hasTcpGap(claims) ? "tcp_gap" : Weighing.statedDoubt(claims, nearDespite);
     }
     List<String> either = Stream.concat(nearDespite.stream(), confirmedDespite.stream()).toList();
     return Weighing.confirmedDoubt(claims, Weighing.askedDevice(claims), either);
@@ -189,6 +198,7 @@ public final class Want implements Cloneable {
   }
 
   Ask askFor(List<String> regions) {
-    return new Ask(subject, subjectKey, regions).context(context).policy(policy).zonesByDevice(zonesByDevice);
+    Ask ask = new Ask(subject, subjectKey, regions).context(context).policy(policy).zonesByDevice(zonesByDevice);
+    return maxTcpGapMs == null ? ask : ask.maxTcpGapMs(maxTcpGapMs);
   }
 }

@@ -52,7 +52,14 @@ final class Weighing {
     holds.put("other_address", mismatch || !atAddress && seen);
     holds.put("unmeasured", !mismatch && (Double.isInfinite(boundKm) || !atAddress && !seen));
     holds.put("too_far", Double.isFinite(boundKm) && boundKm > nearKm);
+    holds.put("tcp_gap", hasTcpGap(claims) && (claims.tcpGapMs() != null || Double.isFinite(boundKm)));
     return holds;
+  }
+
+  /** Says whether the ask had a limit on the gap that is not shown to be met. A key that is proven inside has no need to. */
+  static boolean hasTcpGap(Claims claims) {
+    boolean limited = claims.maxTcpGapMs() != 0 && !"CONFIRMED".equals(claims.outcome());
+    return limited && (claims.tcpGapMs() == null || claims.tcpGapMs() > claims.maxTcpGapMs());
   }
 
   private static Map<String, Boolean> stated(Claims claims) {

@@ -130,10 +130,17 @@ class GateTest {
         case "nearDespite" -> want.nearDespite(strings(value));
         case "data" -> want.data(value.getAsString());
         case "policy" -> want.policy(Json.GSON.fromJson(value, Policy.class));
-        case "maxAgeMs" -> want.maxAge(Duration.ofMillis(value.getAsLong()));
-        default -> throw new AssertionError("Want lacks " + name);
+        default -> withTime(want, name, value.getAsInt());
       };
     }
     return want;
+  }
+
+  private static Want withTime(Want want, String name, int ms) {
+    return switch (name) {
+      case "maxAgeMs" -> want.maxAge(Duration.ofMillis(ms));
+      case "maxTcpGapMs" -> want.maxTcpGapMs(ms);
+      default -> throw new AssertionError("Want lacks " + name);
+    };
   }
 }

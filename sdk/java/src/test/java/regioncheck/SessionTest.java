@@ -83,6 +83,7 @@ class SessionTest {
     assertEquals(3, session.locate(HOME).claims().seq());
     session.locate("192.0.2.2");
     assertEquals("sign_in timer timer address_change", triggers());
+    assertEquals("[null, 2000, 2000, null]", asks.stream().map(ask -> ask.get("patience_ms")).toList().toString());
     assertEquals(first, asks.get(1).get("previous").getAsString());
   }
 
