@@ -153,3 +153,19 @@ func TestAReplicaWhoseDiskHangsSaysThatItTakesNoPart(t *testing.T) {
 		require.Empty(t, members()[hung.Name].Problem)
 	})
 }
+
+// A frozen leader pauses saves for up to 350 ms.
+func TestTwoSlowDisksOfFiveCostNoMoreThanAFrozenLeader(t *testing.T) {
+	for other, slow := range []time.Duration{2 * time.Second, 300 * time.Millisecond, 2 * time.Second, 300 * time.Millisecond} {
+		t.Run(fmt.Sprint("follower ", other), func(t *testing.T) {
+			simtest.Test(t, func(t *testing.T) {
+				cluster := ledgertest.Start(t, 5)
+				longestSave(t, cluster, 3*time.Second)
+				leader, followers := cluster.Roles()
+				slowSyncs(leader, slow)
+				slowSyncs(followers[other], slow)
+				assert.Less(t, longestSave(t, cluster, 3*time.Second), 350*time.Millisecond)
+			})
+		})
+	}
+}

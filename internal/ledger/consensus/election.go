@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"regioncheck/internal/ledger/entry"
 )
@@ -32,8 +31,6 @@ const (
 	maxDoublings = 4
 	// quorumTicks is how often a leader checks that a majority still hears it.
 	quorumTicks = 24
-	// stuckTicks in which a leader applies nothing of what is committed make it hand over.
-	stuckTicks = 20
 	// longestWrite bounds what slow disks add to these times, so that one which has hung puts no election off for long.
 	longestWrite = 2 * time.Second
 )
@@ -246,7 +243,7 @@ func (n *Node) tickLeader() {
 	if !n.excusesMajority() {
 		n.raft.Tick()
 	}
-	if n.ticks-n.appliedAt >= stuckTicks+2*n.election.writeTicks {
+	if n.holdsSavesUp() {
 		n.HandOver()
 	}
 	if n.suspended(n.cfg.Name) {
@@ -256,34 +253,4 @@ func (n *Node) tickLeader() {
 		n.promote()
 	}
 	n.tickRoutes()
-}
-
-// HandOver asks the first heir that keeps up, or else the most advanced follower, to lead. It reports whether there is one.
-func (n *Node) HandOver() bool {
-	if n.role != raft.StateLeader {
-		return false
-	}
-	if slices.ContainsFunc(n.heirs, n.HandOverTo) {
-		return true
-	}
-	var heir, match uint64
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id != n.id && !p.IsLearner && !n.suspended(n.member(id).name) && p.State == tracker.StateReplicate && p.Match > match {
-			heir, match = id, p.Match
-		}
-	})
-	return n.transfer(heir)
-}
-
-// HandOverTo asks the named voter to lead, and reports whether it is far enough to be asked.
-func (n *Node) HandOverTo(name string) bool {
-	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.active(), name) && n.keepsUp(name, 2*n.roundTripTicks) && n.transfer(entry.RaftID(name))
-}
-
-func (n *Node) transfer(heir uint64) bool {
-	if heir != raft.None {
-		n.raft.TransferLeader(heir)
-		n.drain()
-	}
-	return heir != raft.None
 }

@@ -30,9 +30,10 @@ type order struct {
 type haste byte
 
 const (
-	stopped haste = iota
-	held          // It is silent. Entries would wait on the way, and then all arrive at once.
-	spare         // No save waits for it. It gets entries in batches, and old ones with what saves leave.
+	stopped  haste = iota
+	held           // It is silent. Entries would wait on the way, and then all arrive at once.
+	yielding       // As spare, but saves are late, so catching up is to slow down.
+	spare          // No save waits for it. It gets entries in batches, and old ones with what saves leave.
 	prompt
 	hastes
 )
@@ -117,10 +118,12 @@ func (n *Node) hasteOf(p *peer) haste {
 	switch {
 	case !p.route.matched || !n.maySend(p):
 		return stopped
-	case p.route.needed || n.ticks < n.ledAt+openingTicks:
+	case p.route.needed || n.opening():
 		return prompt
 	case n.ticks >= p.silentAt:
 		return held
+	case n.chain.late > 0:
+		return yielding
 	}
 	return spare
 }
@@ -184,8 +187,8 @@ func (n *Node) hearOrderOnce(leader *peer, m Message) {
 	}
 }
 
-// hearFed takes an append that has come through a feeder. One that arrives after its leader has been given up
-// is dropped, or it would hold up the election.
+// hearFed takes an append that has come through a feeder. It is no sign that the leader lives, since an order outlasts its leader.
+// One that arrives after the leader has been given up is dropped. Either would hold up the election.
 func (n *Node) hearFed(m Message) {
 	if leader := n.peers[n.leader]; leader != nil && m.raft.GetType() == raftpb.MsgApp {
 		n.receiveRaft(leader, m)

@@ -14,13 +14,13 @@ import (
 )
 
 // The leader's link is the first to fill, so the leader sends entries only to the nearest followers that make a
-// majority with it. Those feed the others. This file chooses who feeds whom, which affects only speed.
+// majority with it, or to one of them: see chain.go. Those feed the others. This file chooses who feeds whom, which affects only speed.
 
 const (
 	// leastDirect followers get entries from the leader if they keep up. Feeders share the work evenly, so with three
 	// or five replicas a majority goes on at once when any one follower fails.
 	leastDirect = 2
-	// A follower is late once it is silent while another answers, or has fallen behind another by slowTicks.
+	// A follower is late once it is silent while another answers, or lacks what was committed slowTicks ago.
 	// It then gets its entries from a feeder for steadyTicks, however near it is. slowTicks is long because
 	// changing a follower's route moves the load to a connection whose TCP window is still small, and because the fed
 	// followers complete the majority meanwhile.
@@ -29,7 +29,9 @@ const (
 	// A fed follower that answers and gets no further for slowTicks is
 	// sent entries directly for unfedTicks. Its feeder may be cut off from it, or have packed what it needs.
 	unfedTicks = 200
-	// A new leader sends directly to all for openingTicks, until it knows who is there.
+	// One that no save waits for is late after lagTicks already. It is falling behind if its lag then grows for fallingTicks.
+	lagTicks, fallingTicks = 10, 20
+	// A new leader takes openingTicks to know who is there. Unless the load is heavy, it sends directly to all meanwhile.
 	openingTicks = 20
 	// takingTicks is how long after its last acknowledgement a follower may still have appends on their way.
 	takingTicks = 3
@@ -41,12 +43,22 @@ const (
 
 // A route is how entries reach a follower while this node leads.
 type route struct {
-	feeder      *peer // nil for one of the nearest majority
+	feeder      *peer // nil if the leader sends to it
 	needed      bool  // saves may wait for it
 	steadyAt    int   // the tick from which it has not been late for steadyTicks
+	demotedAt   int   // the tick at which it last went to the end of the chain
 	movedAt     int   // the last tick at which it was not starved
 	unfedUntil  int
 	takingUntil int // the tick up to which it counts as taking appends
+
+	// It was lag entries behind at the tick laggedAt, and falling says that this was more than before.
+	lag      uint64
+	laggedAt int
+	falling  bool
+	// moved is the time in which it gets no second feeder demoted.
+	moved stand
+
+	applyTime time.Duration
 
 	// matched says that Raft has found where its log matches this one. It has acknowledged all up to match.
 	matched bool
@@ -61,11 +73,13 @@ type route struct {
 // SetDistances gives what has been measured between the voters.
 func (n *Node) SetDistances(distances placement.Distances) { n.distances = distances }
 
-// Fed reports whether this node leads, and has another follower feed the named one.
-func (n *Node) Fed(name string) bool { return n.feeds(n.peer(name)) }
+// Fed reports whether this node leads, and has another follower feed the named one in batches.
+func (n *Node) Fed(name string) bool { return n.feeds(n.peer(name)) && !n.peer(name).route.needed }
+
+func (n *Node) opening() bool { return n.ticks < n.ledAt+openingTicks && !n.heavy() }
 
 func (n *Node) feeds(p *peer) bool {
-	return n.role == raft.StateLeader && p.route.feeder != nil && n.ticks >= max(p.route.unfedUntil, n.ledAt+openingTicks) &&
+	return n.role == raft.StateLeader && p.route.feeder != nil && n.ticks >= p.route.unfedUntil && !n.opening() &&
 		(n.cfg.Unfed == nil || !n.cfg.Unfed())
 }
 
@@ -81,41 +95,76 @@ func (n *Node) distance(from, to string, inUse bool) time.Duration {
 	return d
 }
 
-// chooseFeeders sets each follower's route.
-func (n *Node) chooseFeeders() {
-	type follower struct {
-		*peer
-		rank     int // 0 if it is steady, 1 if it has been late, 2 if it is late, and 3 if it has no vote
-		distance time.Duration
-	}
-	var followers []follower
-	var latest int
-	var answered bool
-	for _, name := range n.membership.Voters() {
-		if p := n.peer(name); name != n.cfg.Name {
-			latest, answered = max(latest, p.pace.keptAt), answered || n.ticks < p.silentAt
-		}
-	}
+// A rank says how far saves should depend on a follower. The first is the best.
+type rank int
+
+const (
+	steady rank = iota
+	wasLate
+	late
+	silent
+	voteless
+)
+
+type follower struct {
+	*peer
+	rank     rank
+	distance time.Duration
+}
+
+// followers returns them by rank, and then by distance.
+func (n *Node) followers() (followers []follower) {
+	answered := slices.ContainsFunc(n.membership.Voters(), func(name string) bool { return n.ticks < n.peer(name).silentAt })
 	for _, replica := range n.membership.Replicas {
 		p := n.peer(replica.Name)
-		f := follower{peer: p, distance: n.distance(n.cfg.Name, p.name, p.route.feeder == nil)}
-		switch lag := latest - p.pace.keptAt; {
+		f := follower{peer: p, distance: n.distance(n.cfg.Name, p.name, p.route.needed)}
+		switch {
 		case replica.Name == n.cfg.Name:
 			continue
-		case replica.Learner:
-			f.rank = 3
-		case lag > slowTicks || answered && n.ticks >= p.silentAt:
-			f.rank, p.route.steadyAt = 2, n.ticks+steadyTicks
-		case n.ticks < p.route.steadyAt && p.route.feeder != nil:
-			f.rank = 1
+		case replica.Learner || n.suspended(p.name):
+			f.rank = voteless
+		case answered && n.ticks >= p.silentAt:
+			f.rank = silent
+		case p.route.match < max(n.ago(slowTicks).commit, 1):
+			f.rank = late
+		case !p.route.needed && (n.ticks < p.route.steadyAt || n.lags(p)):
+			f.rank = wasLate
+		}
+		// A new leader's followers may have yet to answer.
+		if (f.rank >= late || f.rank == wasLate && n.lags(p)) && n.ticks >= n.ledAt+openingTicks {
+			if f.rank == silent || n.ticks >= p.route.steadyAt {
+				p.route.demotedAt = n.ticks
+			}
+			p.route.steadyAt = max(p.route.steadyAt, n.ticks+steadyTicks)
 		}
 		followers = append(followers, f)
 	}
 	slices.SortStableFunc(followers, func(a, b follower) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.distance, b.distance))
 	})
+	return followers
+}
+
+// lags reports whether a follower is further behind than batches and distance explain.
+func (n *Node) lags(p *peer) bool { return p.route.match < n.ago(lagTicks+n.roundTripTicks).commit }
+
+// demote puts a follower behind all the others for a time.
+func (n *Node) demote(p *peer, ticks int) {
+	p.route.needed, p.route.demotedAt, p.route.steadyAt = false, n.ticks, max(p.route.steadyAt, n.ticks+ticks)
+}
+
+// chooseFeeders sets each follower's route.
+func (n *Node) chooseFeeders() {
+	if followers := n.followers(); n.chains(followers) {
+		n.link(followers)
+	} else {
+		n.branch(followers)
+	}
+}
+
+func (n *Node) branch(followers []follower) {
 	direct := min(n.membership.Quorum()-1, len(followers))
-	for direct < min(leastDirect, len(followers)) && followers[direct].rank == 0 {
+	for direct < min(leastDirect, len(followers)) && followers[direct].rank == steady {
 		direct++
 	}
 	feeders, fed, busy := followers[:direct], followers[direct:], map[*peer]time.Duration{}
@@ -125,7 +174,7 @@ func (n *Node) chooseFeeders() {
 	// The farthest follower gets its feeder first. If the leader's zone is lost, a majority needs the link between those
 	// two, and feeding keeps that link's TCP window open.
 	slices.SortStableFunc(fed, func(a, b follower) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.distance, a.distance))
+		return cmp.Or(cmp.Compare(max(a.rank, wasLate), max(b.rank, wasLate)), cmp.Compare(b.distance, a.distance))
 	})
 	for _, f := range fed {
 		var best *peer
@@ -135,12 +184,12 @@ func (n *Node) chooseFeeders() {
 				best, least = feeder.peer, d
 			}
 		}
-		f.route.needed = false
-		if busy[best] += busyFeeder; best != f.route.feeder {
-			f.route.feeder, f.route.movedAt = best, n.ticks
-		}
+		busy[best] += busyFeeder
+		f.route.feeder, f.route.needed = best, false
 	}
 }
+
+func (n *Node) congested(p *peer) bool { return n.cfg.Congested != nil && n.cfg.Congested(p.name) }
 
 func (n *Node) tickRoutes() {
 	n.chooseFeeders()
@@ -148,6 +197,7 @@ func (n *Node) tickRoutes() {
 	for _, replica := range n.membership.Replicas {
 		p := n.peer(replica.Name)
 		n.watchFed(p)
+		n.watchLag(p)
 		if err == nil && p.route.matched && p.route.match+1 < first {
 			n.raft.ReportUnreachable(entry.RaftID(p.name)) // Raft then probes, and so finds that it needs a snapshot.
 		}
@@ -162,6 +212,30 @@ func (n *Node) watchFed(p *peer) {
 	case n.ticks > r.movedAt+slowTicks:
 		r.unfedUntil = n.ticks + unfedTicks
 	}
+}
+
+// watchLag notes whether a follower is falling further behind, and demotes its feeder if that may be the cause.
+func (n *Node) watchLag(p *peer) {
+	r := &p.route
+	lag := n.commit - min(r.match, n.commit)
+	switch {
+	case !n.lags(p) || n.ticks >= p.silentAt || !r.matched:
+		r.falling = false
+	case n.ticks < r.laggedAt+fallingTicks:
+		return
+	default:
+		r.falling = lag > r.lag
+		if r.falling && n.feeds(p) && n.ticks >= r.moved.until && n.holdsBack(r.feeder, p) {
+			r.moved.begin(n.ticks)
+			n.demote(r.feeder, r.moved.ticks+slowTicks)
+		}
+	}
+	r.lag, r.laggedAt = lag, n.ticks
+}
+
+// holdsBack reports whether a feeder's link has a queue that its follower's has not, or it is behind and has little to pass on.
+func (n *Node) holdsBack(feeder, p *peer) bool {
+	return n.congested(feeder) && !n.congested(p) || !feeder.route.needed && (feeder.route.falling || feeder.route.match <= p.route.match)
 }
 
 // readMatches notes how far Raft knows each follower to be.

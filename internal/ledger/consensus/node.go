@@ -109,6 +109,9 @@ type Config struct {
 	// hasten halves the silence that suspends a voter so many times, for the simulation.
 	hasten int
 
+	// heavyBytes, if set, replaces the constant, for the simulation.
+	heavyBytes int
+
 	// skipCrossingCheck is for the simulation, like those below.
 	skipCrossingCheck bool
 
@@ -175,6 +178,7 @@ type Node struct {
 	unwritten unwritten
 	growth    growth
 	source    source
+	chain     chain
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.
@@ -256,6 +260,7 @@ func (n *Node) Tick() {
 	if n.ticks++; n.applied >= n.commit {
 		n.appliedAt = n.ticks
 	}
+	n.tickChain()
 	n.dropGivenUpView()
 	n.greet()
 	n.tickGap()

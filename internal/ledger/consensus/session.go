@@ -183,7 +183,9 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 			return
 		}
 		if m.raft.GetTerm() >= n.state.Term {
-			n.heardLeader(m.raft.GetTerm())
+			if m.kind != kindFed {
+				n.heardLeader(m.raft.GetTerm())
+			}
 			if n.contradicts(m.raft) {
 				n.diverge()
 				return

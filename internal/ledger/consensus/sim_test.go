@@ -114,6 +114,8 @@ type sim struct {
 	// hears, if set, loses the packets between some machines, and can tell a twin from its original.
 	hears func(from, to *machine) bool
 
+	// mixesRoutes has leaders use chains and feeders, and at times neither.
+	mixesRoutes bool
 	// watch, if set, stands between each node that starts and its log.
 	watch func(Log) Log
 
@@ -142,6 +144,7 @@ type sim struct {
 
 func newSim(seed uint64, founders, spares int, rules Config, options ...func(*sim)) *sim {
 	s := &sim{rand: rand.New(rand.NewPCG(seed, 1)), rules: rules, leaders: map[uint64]string{}, recovered: map[string]entry.Generation{}}
+	s.mixesRoutes = seed > 0 && seed%2 == 0
 	for _, option := range options {
 		option(s)
 	}
@@ -171,6 +174,9 @@ func (s *sim) start(m *machine) {
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Earlier, m.earlier = m.earlier, nil
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
+	if s.mixesRoutes { // Each run decides for itself, which also plays every change between them.
+		cfg.heavyBytes, cfg.Unfed = (s.now+len(m.disk.entries))%2, func() bool { return s.now%512 > 460 }
+	}
 	if s.watch != nil {
 		cfg.Log = s.watch(cfg.Log)
 	}

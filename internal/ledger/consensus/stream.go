@@ -26,7 +26,7 @@ const (
 
 // A sender's part in saves shares its link with what it feeds, so catching up must take only what saves leave.
 // In each tick a spare follower is sent as much as is new, and an allowance more. The allowance grows by
-// faster in each tick in which it was used up, and shrinks by slower in any other, or if the sender's link has a queue.
+// faster in each tick in which it was used up, and shrinks by slower in any other, or while saves are late or the sender's link has a queue.
 const (
 	faster, slower = 1.12, 0.85
 	// The allowance is at least leastCatchUp, and a part of the new entries.
@@ -97,7 +97,7 @@ func (n *Node) tickStreams() {
 		if s := p.stream; s != nil {
 			change := slower
 			// A feeder's answers go to the leader, so its queue is measured on the way there.
-			if s.credit <= 0 && (n.cfg.Congested == nil || !n.cfg.Congested(cmp.Or(n.source.leader, p).name)) {
+			if s.credit <= 0 && s.haste != yielding && !n.congested(cmp.Or(n.source.leader, p)) {
 				change = faster
 			}
 			s.allowance = max(int(change*float64(s.allowance)), n.growth.lastBytes/leastCatchUpPart, leastCatchUp)

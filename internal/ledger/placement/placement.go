@@ -16,8 +16,13 @@ const (
 	// preference is taken off the cost of the replica that an operator has chosen. It outweighs
 	// the distances of a continent, but not a failing disk or a cut.
 	preference = 150 * time.Millisecond
+	// starvedPenalty outweighs that preference.
+	starvedPenalty = 200 * time.Millisecond
 	// longestQueue is the most that load adds to a cost: about the longest queue that admission lets stand.
 	longestQueue = 120 * time.Millisecond
+	// A replica is starved if it takes starvedBy times as long as half of the replicas over the same work. Once its saves wait
+	// starvedQueue, that queue would not follow the lead.
+	starvedBy, starvedQueue = 2, 30 * time.Millisecond
 	// electionWrites come in turn before a new leader saves anything: the votes, and its first entry.
 	electionWrites = 2
 )
@@ -32,6 +37,8 @@ type Replica struct {
 	// Sync is how long a write to its log takes.
 	Sync       time.Duration
 	RoundTrips RoundTrips
+	// Apply is how long it takes to apply a verdict, or 0 if the load is too light to tell.
+	Apply time.Duration
 }
 
 // A Coordinator is a client of the ledger.
@@ -75,7 +82,10 @@ func (n Network) Rank() (ranked []Candidate) {
 			if name == n.Preferred {
 				c.Cost -= preference
 			}
-			if name == n.Leader {
+			switch {
+			case n.Starved(r) && (name != n.Leader || n.Queue >= starvedQueue):
+				c.Cost += starvedPenalty
+			case name == n.Leader:
 				c.Cost -= min(n.Queue, longestQueue)
 			}
 			ranked = append(ranked, c)
@@ -83,6 +93,17 @@ func (n Network) Rank() (ranked []Candidate) {
 	}
 	slices.SortFunc(ranked, func(a, b Candidate) int { return cmp.Or(cmp.Compare(a.Cost, b.Cost), cmp.Compare(a.Name, b.Name)) })
 	return ranked
+}
+
+// Starved reports whether a replica completes its work much more slowly than half of the replicas do.
+func (n Network) Starved(r Replica) bool {
+	quicker := 0
+	for _, other := range n.Replicas {
+		if other.Apply > 0 && starvedBy*other.Apply <= r.Apply {
+			quicker++
+		}
+	}
+	return 2*quicker >= len(n.Replicas) && quicker > 0
 }
 
 // QuorumSync is how long a write takes on the slowest disk of the quickest majority, or of all if fewer are up.

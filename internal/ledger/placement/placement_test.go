@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,8 +37,8 @@ func TestRank(t *testing.T) {
 	}{
 		"no fault":         {func(*Network) {}, "e1", 21 * ms},
 		"load in the west": {func(n *Network) { n.Coordinators[1].Weight = 1e9 }, "w1", 46 * ms},
-		"a slow disk":      {func(n *Network) { n.Replicas["e1"] = Replica{true, 300 * ms, n.Replicas["e1"].RoundTrips} }, "e2", 21 * ms},
-		"catching up":      {func(n *Network) { n.Replicas["e1"] = Replica{false, ms, n.Replicas["e1"].RoundTrips} }, "e2", 21 * ms},
+		"a slow disk":      {func(n *Network) { n.Replicas["e1"] = Replica{true, 300 * ms, n.Replicas["e1"].RoundTrips, 0} }, "e2", 21 * ms},
+		"catching up":      {func(n *Network) { n.Replicas["e1"] = Replica{false, ms, n.Replicas["e1"].RoundTrips, 0} }, "e2", 21 * ms},
 		"cut off":          {func(n *Network) { delete(n.Coordinators[0].RoundTrips, "e1") }, "e2", 21 * ms},
 		"preferred":        {func(n *Network) { n.Preferred = "w1" }, "w1", (62+46)*ms - preference},
 		"a zone lost": {func(n *Network) {
@@ -50,6 +51,30 @@ func TestRank(t *testing.T) {
 		best := n.Rank()[0]
 		require.Equal(t, c.best, best.Name, name)
 		require.InDelta(t, c.cost, best.Cost, float64(ms), name)
+	}
+}
+
+func TestAStarvedLeaderGivesWayOnlyOnceSavesWaitAndOthersAreQuicker(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow  []string
+		queue time.Duration
+		best  string
+	}{
+		"starved":          {[]string{"e1"}, 60 * ms, "e2"},
+		"with no queue":    {[]string{"e1"}, ms, "e1"},
+		"merely full":      {nil, 60 * ms, "e1"},
+		"its whole zone":   {[]string{"e1", "e2"}, 60 * ms, "c1"},
+		"most are as slow": {[]string{"e1", "c1", "c2"}, 60 * ms, "e1"},
+	} {
+		n := zones()
+		n.Leader, n.Queue = "e1", c.queue
+		for replica, r := range n.Replicas {
+			if r.Apply = 2 * time.Microsecond; slices.Contains(c.slow, replica) {
+				r.Apply = 5 * time.Microsecond
+			}
+			n.Replicas[replica] = r
+		}
+		assert.Equal(t, c.best, n.Rank()[0].Name, name)
 	}
 }
 

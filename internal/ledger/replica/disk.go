@@ -96,13 +96,15 @@ func (e *engine) awaitApplier(last consensus.Write) {
 func (e *engine) applyLoop() error {
 	for applies := e.applies.takeAll(e.ctx); applies != nil; applies = e.applies.takeAll(e.ctx) {
 		for _, a := range applies {
-			began, outcomes := time.Now(), make([]store.Outcome, len(a.Entries))
+			began, outcomes, verdicts := time.Now(), make([]store.Outcome, len(a.Entries)), 0
 			for i, next := range a.Entries {
 				var err error
 				if outcomes[i], err = e.store.Apply(next); err != nil {
 					return err
 				}
+				verdicts += len(outcomes[i].Results)
 			}
+			e.applying.add(time.Since(began), verdicts)
 			e.metrics.stages.Done(stages.Apply, began, 1)
 			e.followLog()
 			offer(e.progressed, struct{}{})

@@ -94,7 +94,7 @@ func (e *engine) place() {
 	name, voters := e.cfg.Identity.Name, e.status.View.Voters()
 	own := placement.Replica{
 		Fit:  !e.status.Recovering && e.settling.over() && !e.full() && e.damage.problem() == "",
-		Sync: e.syncs.usual(), RoundTrips: placement.RoundTrips{},
+		Sync: e.syncs.usual(), Apply: e.applying.each(time.Now()), RoundTrips: placement.RoundTrips{},
 	}
 	var longest time.Duration
 	for peer, link := range e.peers.all() {
@@ -141,6 +141,9 @@ func (e *engine) place() {
 		fed := slices.DeleteFunc(slices.Clone(m.heirs), func(name string) bool { return !e.node.Fed(name) })
 		m.heirs = append(slices.DeleteFunc(m.heirs, e.node.Fed), fed...)
 	}
+	for peer, r := range network.Replicas {
+		e.node.SetApplyTime(peer, r.Apply)
+	}
 	e.distances.Note(now, network.Replicas)
 	e.node.SetDistances(e.distances)
 	e.node.SetNetwork(longest, m.heirs)
@@ -149,7 +152,9 @@ func (e *engine) place() {
 		e.mover.Follow(now, e.status.Term)
 	}
 	if heir, move := e.mover.Heir(now, name, ranked); move && e.node.HandOverTo(heir) {
-		e.metrics.moves.Inc()
+		if e.metrics.moves.Inc(); network.Starved(own) {
+			e.applying.hold(now)
+		}
 		e.cfg.Log.Info("handing the lead to a replica that would save verdicts sooner", "to", heir, "costs", fmt.Sprint(ranked))
 	}
 }

@@ -33,7 +33,7 @@ type Announcement struct {
 	Heirs []string
 	// Full says that its disk is.
 	Full bool
-	// Run is drawn at random each time that it opens its data folder. It is 0 before cluster version 4, which could not read it.
+	// Run is drawn at random each time that it opens its data folder. It is 0 before cluster version 4, which could not read it or Measured.Apply.
 	Run uint64
 }
 
@@ -49,7 +49,7 @@ func (b Announcement) Encode() []byte {
 		payload = codec.AppendBool(payload, b.Full)
 	}
 	if b.Run != 0 {
-		payload = codec.AppendUvarints(payload, b.Run)
+		payload = codec.AppendUvarints(payload, b.Run, uint64(b.Measured.Apply))
 	}
 	return payload
 }
@@ -67,7 +67,7 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 	}
 	b.Full = r.Len() > 0 && r.Bool()
 	if r.Len() > 0 {
-		b.Run = r.Uvarint()
+		b.Run, b.Measured.Apply = r.Uvarint(), time.Duration(r.Uvarint())
 	}
 	return b, r.Close()
 }
