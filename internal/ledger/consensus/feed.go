@@ -12,8 +12,9 @@ import (
 // has compared with the leader's, and the follower gets only appends that the leader could have composed.
 
 const (
-	// An order is sent in each tick while its follower is behind, and otherwise every renewTicks. It lapses after lapseTicks.
-	renewTicks, lapseTicks = 20, 60
+	// An order tells the feeder what has been acknowledged. It is sent in each tick while the window could fill, and once the
+	// follower has all. Otherwise it is sent every renewTicks, and it lapses after lapseTicks.
+	renewTicks, lapseTicks = 10, 60
 )
 
 // An order says how a follower is to be sent the leader's log.
@@ -107,7 +108,7 @@ func (n *Node) direct(p *peer) {
 		n.source.serial += 2 // The one between stops the last.
 		o.serial = n.source.serial
 	case sender == nil || o.haste != r.order.haste || n.ticks >= r.orderedAt+renewTicks:
-	case n.ticks == r.orderedAt || r.order.match >= n.last.Index:
+	case n.ticks == r.orderedAt || r.order.match >= n.last.Index || r.match < n.last.Index && !n.heavy() && !n.lags(p):
 		return
 	}
 	r.order, r.sender, r.orderedIn, r.orderedAt = o, sender, n.state.Term, n.ticks
