@@ -89,6 +89,10 @@ func (w *writer) writeChallenge(v *api.Challenge) {
 		w.raw(`,"fresh_seconds":`)
 		w.whole(int64(v.FreshSeconds))
 	}
+	if v.PatienceMs != 0 {
+		w.raw(`,"patience_ms":`)
+		w.whole(int64(v.PatienceMs))
+	}
 	w.end(began, `{}`)
 }
 
@@ -152,6 +156,10 @@ func (w *writer) writeVerdict(v *api.Verdict) {
 			w.end(began, `[]`)
 		}
 	}
+	if v.TCPGapMs != nil {
+		w.raw(`,"tcp_gap_ms":`)
+		w.number((*v.TCPGapMs))
+	}
 	w.raw(`,"anchored":`)
 	w.flag(v.Anchored)
 	if v.Decision != "" {
@@ -192,6 +200,14 @@ func (w *writer) writeVerdict(v *api.Verdict) {
 	if v.Network != "" {
 		w.raw(`,"network":`)
 		w.text(string(v.Network))
+	}
+	if v.PatienceMs != 0 {
+		w.raw(`,"patience_ms":`)
+		w.whole(int64(v.PatienceMs))
+	}
+	if v.MaxTCPGapMs != 0 {
+		w.raw(`,"max_tcp_gap_ms":`)
+		w.whole(int64(v.MaxTCPGapMs))
 	}
 	if v.Zones != nil {
 		w.raw(`,"zones":`)
@@ -290,6 +306,10 @@ func (w *writer) writeClaims(v *api.Claims) {
 			w.end(began, `[]`)
 		}
 	}
+	if v.TCPGapMs != nil {
+		w.raw(`,"tcp_gap_ms":`)
+		w.number((*v.TCPGapMs))
+	}
 	w.raw(`,"anchored":`)
 	w.flag(v.Anchored)
 	if v.Decision != "" {
@@ -330,6 +350,14 @@ func (w *writer) writeClaims(v *api.Claims) {
 	if v.Network != "" {
 		w.raw(`,"network":`)
 		w.text(string(v.Network))
+	}
+	if v.PatienceMs != 0 {
+		w.raw(`,"patience_ms":`)
+		w.whole(int64(v.PatienceMs))
+	}
+	if v.MaxTCPGapMs != 0 {
+		w.raw(`,"max_tcp_gap_ms":`)
+		w.whole(int64(v.MaxTCPGapMs))
 	}
 	if v.Zones != nil {
 		w.raw(`,"zones":`)
@@ -433,24 +461,31 @@ func (r *reader) readAsk(v *api.Ask) {
 			r.once(&given, 1<<12)
 			v.Network = api.Network(r.text())
 			r.require(v.Network != "")
-		case "previous":
+		case "patience_ms":
 			r.once(&given, 1<<13)
+			v.PatienceMs = r.whole()
+		case "max_tcp_gap_ms":
+			r.once(&given, 1<<14)
+			v.MaxTCPGapMs = new(int)
+			(*v.MaxTCPGapMs) = r.whole()
+		case "previous":
+			r.once(&given, 1<<15)
 			v.Previous = string(r.text())
 			r.require(v.Previous != "")
 		case "trigger":
-			r.once(&given, 1<<14)
+			r.once(&given, 1<<16)
 			v.Trigger = api.Trigger(r.text())
 			r.require(v.Trigger != "")
 		case "data":
-			r.once(&given, 1<<15)
+			r.once(&given, 1<<17)
 			v.Data = string(r.text())
 			r.require(v.Data != "")
 		case "fresh_seconds":
-			r.once(&given, 1<<16)
+			r.once(&given, 1<<18)
 			v.FreshSeconds = new(int)
 			(*v.FreshSeconds) = r.whole()
 		case "prepared":
-			r.once(&given, 1<<17)
+			r.once(&given, 1<<19)
 			v.Prepared = make([]string, 0, api.MaxVerifiers)
 			for more := r.begin(`[]`); more; more = r.more(`[]`) {
 				var item string
@@ -458,7 +493,7 @@ func (r *reader) readAsk(v *api.Ask) {
 				v.Prepared = append(v.Prepared, item)
 			}
 		case "after":
-			r.once(&given, 1<<18)
+			r.once(&given, 1<<20)
 			v.After = new(api.FirstLook)
 			r.readFirstLook(&(*v.After))
 		default:
@@ -796,6 +831,8 @@ var (
 		Reference     api.Reference
 		ZonesByDevice bool
 		Network       api.Network
+		PatienceMs    int
+		MaxTCPGapMs   *int
 		Previous      string
 		Trigger       api.Trigger
 		Data          string
@@ -813,6 +850,7 @@ var (
 		Region        string
 		Data          string
 		FreshSeconds  int
+		PatienceMs    int
 	}(api.Challenge{}) // If this fails, run: go generate ./internal/protocol/quickjson
 	_ = struct {
 		Centre   api.Point
@@ -856,6 +894,7 @@ var (
 		MaxKmOutside *float64
 		MinKmInside  *float64
 		Addresses    []string
+		TCPGapMs     *float64
 		Anchored     bool
 		Decision     api.Decision
 		Doubt        api.Doubt
@@ -865,6 +904,8 @@ var (
 		Reference    api.Reference
 		Trigger      api.Trigger
 		Network      api.Network
+		PatienceMs   int
+		MaxTCPGapMs  int
 		Zones        *api.ZoneFinding
 		Travel       *api.Travel
 		Recheck      api.Recheck
