@@ -76,3 +76,11 @@ It has no five voters, so it says nothing of the second asking, or of a recovery
 |---|---|---|
 | 3 | 2.05 and 2.17 s | 2.47 s |
 | 5 | 2.03 to 2.05 s | 2.47 s |
+
+Seeds that had not been played before. A simulation that plays half of the default plays half of these:
+
+| Simulations | Seeds | Result |
+|---|---|---|
+| All | 240 from 30000 | No failure |
+| Sieges, ambushes, zones and forces | 1,200 from 31000 | No loss. Seed 31351 of the forces with five replicas stops, and ends like [the known ones](bugs/forces-in-a-row-stop-the-ledger.md) |
+| Operations, and all that have suspensions | 600 from 33000 | No loss and no stall. One batch of twins had too few suspensions for its own count |
