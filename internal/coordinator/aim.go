@@ -35,7 +35,7 @@ func (c *Coordinator) aimed(a *admitted) (*api.Ask, error) {
 	reports := a.plan.measurementsOf(rec)
 	in := judge.Input{Region: a.plan.region, Speed: first.Speed, Policy: first.Policy, Expect: first.Expect, Valid: reports}
 	if first.Hint == nil && judge.Undecided(in) {
-		aimed.Hint = a.plan.aim(reports, a.Policy)
+		aimed.Hint = c.aim(a.plan, reports, a.Policy)
 	}
 	if aimed.Hint == nil {
 		return nil, api.Refuse(api.CodeNoSecondLook, "a second look would not help: use the first verdict")
@@ -66,7 +66,7 @@ func (c *Coordinator) retryHint(decided record.Case) *api.Point {
 	if err != nil {
 		return nil
 	}
-	return plan.aim(plan.measurementsOf(decided.Record), terms.Policy)
+	return c.aim(plan, plan.measurementsOf(decided.Record), terms.Policy)
 }
 
 // measurementsOf returns a record's round trips, but for those that are discarded or whose verifier has left the fleet.
@@ -83,8 +83,8 @@ func (f *fleet) measurementsOf(rec *record.Record) []judge.Measurement {
 }
 
 // aim returns the hint for a second look, or nil if one is unlikely to help.
-func (p *plan) aim(reports []judge.Measurement, policy api.Policy) *api.Point {
-	if hint, promising := p.picker.Aim(reports, policy, p.load); promising {
+func (c *Coordinator) aim(p *plan, reports []judge.Measurement, policy api.Policy) *api.Point {
+	if hint, promising := c.sets.Aim(p.picker, reports, policy, p.load); promising {
 		return (*api.Point)(&hint)
 	}
 	return nil

@@ -8,8 +8,13 @@ import (
 // doubt has the verifiers tested that a verdict's prover may have been unable to use.
 func (c *Coordinator) doubt(rec *record.Record) {
 	for i, w := range rec.Measurements {
-		if mayHaveSpoiled(w.Discard, rec.Judgement.Reason) {
-			c.Reach.Verifier(rec.Challenge.Picks[i].Verifier).Doubt()
+		if !mayHaveSpoiled(w.Discard, rec.Judgement.Reason) {
+			continue
+		}
+		if v := c.Reach.Verifier(rec.Challenge.Picks[i].Verifier); w.Discard == api.DiscardNotCalled {
+			v.DoubtSpare()
+		} else {
+			v.Doubt()
 		}
 	}
 }

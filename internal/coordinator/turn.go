@@ -57,6 +57,7 @@ func (c *Coordinator) addLines() {
 	c.saved = queue.NewLine(c.queue, 1, c.signVerdicts)
 	c.saved.Prompt = true
 	c.opened = queue.NewLine(c.queue, judging, c.judgeAll)
+	c.opened.Unhurried = true
 	c.carried = queue.NewLine(c.queue, judgingCarried, c.judgeAll)
 	c.carried.Batch = carriedBatch
 }

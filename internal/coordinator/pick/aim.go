@@ -2,8 +2,10 @@ package pick
 
 import (
 	"cmp"
+	"hash/maphash"
 	"math"
 	"slices"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
@@ -64,6 +66,34 @@ func (p *Picker) Aim(reports []judge.Measurement, policy api.Policy, load Load) 
 		return hint, false
 	}
 	return hint, d.mayConfirm(best)
+}
+
+// aimed is a result of Aim, and a digest of what it was given.
+type aimed struct {
+	digest    uint64
+	hint      geo.Point
+	promising bool
+}
+
+// Aim is p.Aim, and serves a repeat of the question once. A first look's verdict and the ask for its second come together,
+// and both want it.
+func (m *Memory) Aim(p *Picker, reports []judge.Measurement, policy api.Policy, load Load) (hint geo.Point, promising bool) {
+	type step struct {
+		digest uint64
+		at     geo.Point
+		rtt    time.Duration
+	}
+	digest := maphash.Comparable(m.seed, p.question(cell{}, policy))
+	for _, r := range reports {
+		digest = maphash.Comparable(m.seed, step{digest, r.Position, r.RTT})
+	}
+	slot := &m.aims[digest%aimSlots]
+	if known := slot.Swap(nil); known != nil && known.digest == digest {
+		return known.hint, known.promising
+	}
+	hint, promising = p.Aim(reports, policy, load)
+	slot.Store(&aimed{digest, hint, promising})
+	return hint, promising
 }
 
 // locate walks downhill from the nearest verifier, in ever smaller steps.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
@@ -19,6 +20,8 @@ const (
 	loadedUses, loadDrift = 16, 0.15
 	// memorySlots take 19 MiB.
 	memorySlots = 1 << 17
+	// aimSlots hold the second looks of a few turns.
+	aimSlots = 1 << 10
 )
 
 // cell is a square of the map. The zero cell stands for no hint.
@@ -52,6 +55,7 @@ type Memory struct {
 		sync.Mutex
 		remembered
 	}
+	aims [aimSlots]atomic.Pointer[aimed]
 }
 
 type question struct {

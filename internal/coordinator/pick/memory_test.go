@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -162,4 +163,28 @@ func TestASuspectsStandInIsRememberedUntilTheSuspectsChange(t *testing.T) {
 	assert.NotContains(t, third, newcomer(second), "it is down")
 	cleared, _ := avoid(nil)
 	assert.Equal(t, usual, cleared)
+}
+
+func TestAnAimIsRememberedOnceAndOnlyForTheSameReports(t *testing.T) {
+	centre := geo.Point{Lat: 40, Lon: -100}
+	fleet := ring(centre, 0, 60, 120, 180, 240, 300)
+	picker, memory := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed), pick.NewMemory()
+	searched := false
+	load := func(int) (float64, bool) {
+		searched = true
+		return 0, true
+	}
+	aim := func(prover geo.Point) (searches bool) {
+		var reports []judge.Measurement
+		for _, v := range fleet {
+			ms := 0.15 + 2*geo.DistanceKm(prover, v.Position)/judge.DefaultSpeed
+			reports = append(reports, judge.Measurement{Position: v.Position, RTT: time.Duration(ms * float64(time.Millisecond))})
+		}
+		want, _ := picker.Aim(reports, api.Policy{}, load)
+		searched = false
+		got, _ := memory.Aim(picker, reports, api.Policy{}, load)
+		require.Equal(t, want, got)
+		return searched
+	}
+	assert.Equal(t, []bool{true, false, true, true}, []bool{aim(centre), aim(centre), aim(centre), aim(geo.Point{Lat: 41, Lon: -100})})
 }

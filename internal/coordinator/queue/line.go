@@ -2,8 +2,12 @@ package queue
 
 import "time"
 
-// largestBatch is enough for nearly all that checking signatures together can gain.
-const largestBatch = 128
+const (
+	// largestBatch is enough for nearly all that checking signatures together can gain.
+	largestBatch = 128
+	// While a line's items are so dear that such a batch would take over longestBatch, it is cut, down to smallestBatch.
+	longestBatch, smallestBatch = 16 * time.Millisecond, 8
+)
 
 // A Line holds one kind of work. The callers within it alternate, so a flood from one cannot hold up the others. Each
 // caller's work is taken in the order of its arrival.
@@ -15,9 +19,13 @@ type Line[T any] struct {
 	coming  int           // turns that have begun, and have yet to reach it
 	order   []*waiting[T] // the next to be served is first
 	callers map[any]*waiting[T]
+	// Lately so many items have taken so many seconds.
+	served, spent float64
 
 	// Prompt is for work that already comes in batches, and gains nothing by waiting. It takes an idle core at once.
 	Prompt bool
+	// Unhurried is for work that nothing waits for yet. A busy queue keeps a small batch of it for the next turn.
+	Unhurried bool
 	// Batch is the most items that one core takes at a time. Lower it for items so costly that a backlog should spread sooner.
 	Batch int
 }
@@ -32,7 +40,8 @@ type waiting[T any] struct {
 // line is a Line of any kind. Its methods need the queue's lock.
 type line interface {
 	expectTurn()
-	take() (work func(), units int)
+	take() (work func(), items, units int)
+	timed(items int, took time.Duration)
 	longestWait(now time.Time) time.Duration
 }
 
@@ -79,11 +88,16 @@ func (l *Line[T]) AddFor(caller any, items ...T) {
 
 func (l *Line[T]) expectTurn() { l.coming++ }
 
-func (l *Line[T]) take() (work func(), units int) {
+func (l *Line[T]) take() (work func(), items, units int) {
 	l.coming--
-	count := min(l.count, l.Batch)
+	most := l.batchSize()
+	count := min(l.count, most)
 	if count == 0 {
-		return nil, 0
+		return nil, 0, 0
+	}
+	if now := time.Now(); l.Unhurried && count < most/2 && l.queue.busy(now) && l.longestWait(now) < period/2 {
+		l.queue.tickLater(now)
+		return nil, 0, 0
 	}
 	batch := make([]T, 0, count)
 	for l.count -= count; len(batch) < count; l.order = l.order[1:] {
@@ -97,10 +111,23 @@ func (l *Line[T]) take() (work func(), units int) {
 			delete(l.callers, w.caller)
 		}
 	}
-	if l.count > l.coming*l.Batch { // A backlog never waits for the period.
+	if l.count > l.coming*most { // A backlog never waits for the period.
 		l.queue.begin()
 	}
-	return func() { l.work(batch) }, count * l.cost
+	return func() { l.work(batch) }, count, count * l.cost
+}
+
+func (l *Line[T]) timed(items int, took time.Duration) {
+	const kept = 0.75
+	l.served, l.spent = kept*l.served+float64(items), kept*l.spent+took.Seconds()
+}
+
+func (l *Line[T]) batchSize() int {
+	if l.spent == 0 {
+		return l.Batch
+	}
+	fit := l.served * longestBatch.Seconds() / l.spent
+	return int(min(max(fit, smallestBatch), float64(l.Batch)))
 }
 
 func (l *Line[T]) longestWait(now time.Time) (longest time.Duration) {

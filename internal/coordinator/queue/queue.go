@@ -146,15 +146,17 @@ func (q *Queue) takeTurn(lines []line) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, l := range lines {
-		batch, units := l.take()
-		if units == 0 {
+		batch, items, units := l.take()
+		if items == 0 {
 			continue
 		}
 		q.mu.Unlock()
 		began := time.Now()
 		batch()
-		q.finish(began, units)
+		took := time.Since(began)
+		q.finish(took, units)
 		q.mu.Lock()
+		l.timed(items, took)
 	}
 	if q.idle++; q.owed {
 		q.begin()
@@ -164,11 +166,11 @@ func (q *Queue) takeTurn(lines []line) {
 // finish counts a batch. Now and then its core gives way, until the requests that have arrived are read. Without that, a
 // backlog would stand in the kernel, where nothing can be measured or refused. Cores work for at least half as long as
 // they gave way, so a flood of requests cannot starve the queue.
-func (q *Queue) finish(began time.Time, units int) {
+func (q *Queue) finish(took time.Duration, units int) {
 	now := time.Now()
 	q.load.Leave(now, units, q.Wait())
 	q.mu.Lock()
-	q.worked += now.Sub(began)
+	q.worked += took
 	givesWay := q.worked >= time.Duration(q.cores)*max(slice, q.unread/2)
 	if givesWay {
 		q.worked = 0

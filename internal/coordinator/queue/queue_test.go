@@ -93,6 +93,44 @@ func TestOneTurnTakesWorkThroughTheLaterLinesAndAPromptLineWaitsForNone(t *testi
 	})
 }
 
+func TestAnUnhurriedLineGetsTheWorkOfTwoTurnsButNoWaitWhenIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var staged record
+		q := start(t, 2, atOnce)
+		var second *Line[time.Time]
+		first := NewLine(q, 1, func(items []time.Time) { second.Add(slices.Repeat([]time.Time{time.Now()}, len(items))...) })
+		second = NewLine(q, 1, staged.work)
+		second.Unhurried = true
+		first.Add(time.Now())
+		synctest.Wait()
+		require.Equal(t, 1, staged.done)
+		flood(first, 1010*time.Millisecond)
+		time.Sleep(2 * period)
+		synctest.Wait()
+		require.Equal(t, []any{10_001, 60, period}, []any{staged.done, staged.largest, staged.longest})
+	})
+}
+
+func TestDearItemsComeInSmallerBatchesAndHoldUpNoOtherLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cheap record
+		q := start(t, 1, atOnce)
+		cheapLine := NewLine(q, 1, cheap.work)
+		dear := NewLine(q, 1, func(items []int) { time.Sleep(time.Duration(len(items)) * time.Millisecond) })
+		dear.Add(0)
+		time.Sleep(time.Second)
+		dear.Add(make([]int, 1000)...)
+		for range 100 {
+			cheapLine.Add(time.Now())
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, 100, cheap.done)
+		require.LessOrEqual(t, cheap.longest, longestBatch)
+	})
+}
+
 // A socket has one item for each try while it is full.
 type socket struct {
 	full, quiet atomic.Bool

@@ -65,6 +65,7 @@ func New(cfg Config) *Monitor {
 type Verifier struct {
 	// doubted makes the next test a whole one. So does urged, and brings it forward.
 	doubted, urged         atomic.Bool
+	doubtedAsSpare         atomic.Bool
 	finding                atomic.Pointer[finding]
 	overUDP, overWebSocket latest
 	loss                   atomic.Pointer[loss] // the latest
@@ -100,6 +101,9 @@ func (v *Verifier) Problems() []api.RouteProblem { return v.finding.Load().probl
 
 // Doubt makes the verifier's next test a whole one, since a prover may have been unable to use it.
 func (v *Verifier) Doubt() { v.doubted.Store(true) }
+
+// DoubtSpare is Doubt for a spare that has not reported. Most were not called, so this is heeded at most every spareDoubtEvery.
+func (v *Verifier) DoubtSpare() { v.doubtedAsSpare.Store(true) }
 
 // Run tests verifiers until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {

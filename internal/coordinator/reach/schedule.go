@@ -17,7 +17,9 @@ const (
 	testTimeout = 2500 * time.Millisecond
 	// exchangeEvery is the most time between two exchanges on a route. The tests between are pings, which cost far less.
 	exchangeEvery = time.Minute
-	pingAgain     = testTimeout / 5
+	// Under load nearly every spare is doubted all the time, and a whole test takes a TLS handshake.
+	spareDoubtEvery = 4 * testEvery
+	pingAgain       = testTimeout / 5
 	// A verifier that is unused and well is tested so many times less often.
 	unusedFactor = 5
 )
@@ -28,6 +30,7 @@ type schedule struct {
 	member   *roster.Member
 	began    time.Time // the latest test
 	answered time.Time // the latest that worked over UDP
+	heeded   time.Time // the latest that was asked for
 	testing  bool
 	asked    bool // the latest was for a doubt, or at a peer's urging
 	failures int  // in a row
@@ -51,7 +54,7 @@ func due(fleet []*Verifier, now time.Time) []*Verifier {
 		case v.failures == 1 || v.urged.Load():
 			repeats = append(repeats, v)
 		case now.Sub(v.began) < testEvery:
-		case !v.subject.unused || v.failures > 0 || v.doubted.Load():
+		case !v.subject.unused || v.failures > 0 || v.doubted.Load() || v.spareDoubtIsDue(now):
 			rest = append(rest, v)
 		case !v.well || now.Sub(v.began) >= unusedFactor*testEvery:
 			unused = append(unused, v)
@@ -86,12 +89,18 @@ func (s *sweep) follow(findings map[string]*finding, now time.Time) {
 	s.failing = min(s.failing, failing)
 }
 
+func (v *Verifier) spareDoubtIsDue(now time.Time) bool {
+	return v.doubtedAsSpare.Load() && now.Sub(v.heeded) >= spareDoubtEvery
+}
+
 // begin returns what to test, and the earlier test that this one may rest on.
 func (v *Verifier) begin(now time.Time) (subject, test) {
 	v.began, v.testing = now, true
 	doubted, urged := v.doubted.Swap(false), v.urged.Swap(false)
-	v.asked = doubted || urged
+	v.asked = doubted || urged || v.spareDoubtIsDue(now)
 	if v.asked {
+		v.heeded = now
+		v.doubtedAsSpare.Store(false)
 		return v.subject, test{}
 	}
 	return v.subject, v.passed

@@ -81,3 +81,22 @@ func TestAnUnusedVerifierIsTestedLessOftenUntilItIsWanted(t *testing.T) {
 	v.subject.unused = false
 	assert.Equal(t, testEvery, untilNextTest())
 }
+
+func TestASparesDoubtIsHeededAtOnceAndThenLessOftenButNeverLost(t *testing.T) {
+	v, now := new(Verifier), time.Unix(1e9, 0)
+	var whole []int
+	for i := range 13 {
+		switch {
+		case i < 6:
+			v.DoubtSpare()
+		case i == 9:
+			v.Doubt()
+		}
+		if v.begin(now); v.asked {
+			whole = append(whole, i)
+		}
+		v.finish(test{outcomes: make([]outcome, 1)}, 0)
+		now = now.Add(testEvery)
+	}
+	assert.Equal(t, []int{0, 4, 8, 9}, whole)
+}
