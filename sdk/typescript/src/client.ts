@@ -4,8 +4,10 @@ import type { Ask, Challenge, Preparation, PreparationRequest, Problem, Submissi
 import { Batcher, type Item } from "./batch.js";
 import { Cancellation } from "./cancellation.js";
 import { type CallOptions, defaultTime, within } from "./deadline.js";
+import { areaOf, type Wish } from "./deal.js";
 import { Hedger } from "./hedger.js";
-import { type Coordinator, Pool } from "./pool.js";
+import { Issued } from "./issued.js";
+import { type Coordinator, isHTTPS, Pool } from "./pool.js";
 import { BrokenConnectionError } from "./stream.js";
 import { type CallKind, Transport } from "./transport.js";
 
@@ -47,7 +49,7 @@ function isLocal({ code, everywhere }: Problem | ProblemError): boolean {
 type Pending = Item & { problem?: ProblemError; settled?: boolean };
 
 export interface ClientConfig {
-  /** The coordinators' URLs, such as https://c1.example.com:8443. */
+  /** The coordinators' URLs, such as https://c1.example.com:8443. With two or more, it learns the rest from the cluster. */
   urls: string[];
   apiKey: string;
   /** The PEM of the authority that vouches for the coordinators. By default Node's own are trusted. */
@@ -65,33 +67,34 @@ export class Client {
   readonly #timeoutMs: number | undefined;
   #retries = mostRetries;
   readonly #hedgers: Partial<Record<CallKind, Hedger>>;
-  readonly #preparations = new Batcher<Preparation>((items) => void this.#callAll("prepare", items));
-  readonly #asks = new Batcher<Challenge>((items) => void this.#callAll("ask", items));
-  readonly #submissions = new Batcher<Verdict>((items) => void this.#callAll("submit", items));
+  readonly #issued = new Issued();
+  readonly #preparations = new Batcher<Preparation>((items) => this.#deal("prepare", items));
+  readonly #asks = new Batcher<Challenge>((items) => this.#deal("ask", items));
+  readonly #submissions = new Batcher<Verdict>((items) => this.#deal("submit", items));
 
   constructor({ urls, apiKey, ca, timeoutMs }: ClientConfig) {
     if (urls.length === 0) throw new TypeError("no coordinator URL was given");
     for (const url of urls) {
-      if (!URL.canParse(url) || new URL(url).protocol !== "https:") {
+      if (!isHTTPS(url)) {
         throw new TypeError(`the coordinator URL ${JSON.stringify(url)} is not of the form https://HOST:PORT`);
       }
     }
     const distinct = new Set(urls.map((url) => url.trim().replace(/\/$/, "")));
-    this.#pool = new Pool([...distinct].map((url) => new Transport(url, apiKey.trim(), ca, distinct.size === 1)));
+    this.#pool = new Pool([...distinct], (url) => new Transport(url, apiKey.trim(), ca, distinct.size === 1));
     this.#hedgers = distinct.size > 1 ? { ask: new Hedger(), submit: new Hedger() } : {};
     this.#timeoutMs = timeoutMs;
   }
 
   /** Names the verifiers that an ask would likely get, for `Prover.prepare`. If it fails, go on without preparing. */
   prepare(request: PreparationRequest, options?: CallOptions): Promise<Preparation> {
-    return within(options, this.#time(options), (signal) => this.#preparations.add(JSON.stringify(request), signal));
+    return within(options, this.#time(options), (signal) => this.#preparations.add(JSON.stringify(request), signal, { area: areaOf(request) }));
   }
 
   /** Asks for a challenge. It does not wait out a retry-later: whether to is the caller's choice. */
   challenge(ask: Ask, options?: CallOptions): Promise<Challenge> {
     // JSON would drop an address or a commitment that is undefined, and its check with it. The service refuses null.
     const checks = Object.fromEntries((["expect_address", "data"] as const).filter((name) => name in ask).map((name) => [name, ask[name] ?? null]));
-    return within(options, this.#time(options), (signal) => this.#asks.add(JSON.stringify({ ...ask, ...checks }), signal));
+    return within(options, this.#time(options), (signal) => this.#asks.add(JSON.stringify({ ...ask, ...checks }), signal, { area: areaOf(ask) }));
   }
 
   /**
@@ -104,7 +107,7 @@ export class Client {
       const giveUp = (options?.timeoutMs ?? this.#timeoutMs) ? deadline : Math.min(deadline, performance.now() + challengeLifeMs);
       for (;;) {
         try {
-          return await this.#submissions.add(body, signal);
+          return await this.#submissions.add(body, signal, this.#issued.take(submission.token));
         } catch (error) {
           const pause = error instanceof ProblemError ? error.retryAfterMs : lostPauseMs * (0.5 + Math.random());
           if (pause === undefined || performance.now() + pause > giveUp) throw error;
@@ -117,7 +120,7 @@ export class Client {
   /** Fetches the keys that verdicts are signed with. */
   keys(options?: CallOptions): Promise<JSONWebKeySet> {
     return within(options, this.#time(options), (left) =>
-      this.#call(left, undefined, async ({ transport }, signal) => {
+      this.#call(left, undefined, {}, async ({ transport }, signal) => {
         const { ok, problem } = await transport.fetch("/v1/keys", undefined, signal);
         if (problem) throw new ProblemError(problem);
         return ok as JSONWebKeySet;
@@ -129,8 +132,26 @@ export class Client {
     return this.#timeoutMs ?? defaultTime(options, defaultTimeoutMs);
   }
 
+  /** Splits a batch by the coordinator that each item should go to first. */
+  #deal(kind: CallKind, items: Item[]): void {
+    this.#pool.learn();
+    const hedger = this.#hedgers[kind];
+    const hands = new Map<Coordinator | undefined, Item[]>();
+    for (const item of items) {
+      const first = this.#pool.take(item.wish, [], false, (c) => hedger?.avoids(c) ?? false);
+      if (!hands.get(first)?.push(item)) hands.set(first, [item]);
+    }
+    for (const [first, hand] of hands) void this.#callAll(kind, hand, first);
+  }
+
+  /** Gives an item its answer. */
+  #resolve(kind: CallKind, item: Item, ok: unknown, from: Coordinator): void {
+    if (kind === "ask" && this.#pool.members.length > 1) this.#issued.put((ok as Challenge | null)?.token, { area: item.wish.area, issuer: from });
+    item.resolve(ok);
+  }
+
   /** Gives each item the tries that it would get alone: those that one coordinator could not serve go on to the next. */
-  async #callAll(kind: CallKind, items: Item[]): Promise<void> {
+  async #callAll(kind: CallKind, items: Item[], first: Coordinator | undefined): Promise<void> {
     let pending: Pending[] = items;
     const hedger = this.#hedgers[kind];
     const fail = (item: Pending, error: unknown) => {
@@ -142,7 +163,7 @@ export class Client {
     for (const { signal } of items) signal.onAbort(noteLeaving);
     noteLeaving();
     try {
-      await this.#call(left, hedger, async (coordinator, signal) => {
+      await this.#call(left, hedger, { issuer: first }, async (coordinator, signal) => {
         for (const item of pending) if (item.signal.aborted) item.reject(item.signal.reason);
         pending = pending.filter((item) => !item.signal.aborted && !item.settled);
         const sent = pending;
@@ -155,7 +176,8 @@ export class Client {
         const outcomes = await Promise.allSettled(
           sent.map(async (item, i) => {
             const { ok, problem } = (await answers[i]) ?? {};
-            if (!problem) item.resolve(ok);
+            if (!problem && kind === "submit") this.#pool.dealer.noteSubmission(item.wish.area, performance.now() - sentAt - coordinator.rtt);
+            if (!problem) this.#resolve(kind, item, ok, coordinator);
             else if (!isLocal(problem)) fail(item, new ProblemError(problem));
             else throw (item.problem = new ProblemError(problem));
             item.settled = true;
@@ -177,7 +199,7 @@ export class Client {
   async #overtake(kind: CallKind, hedger: Hedger, late: { coordinator: Coordinator; sentAt: number }, items: Pending[], signal: Cancellation): Promise<void> {
     const slow = this.#pool.members.filter((c) => c === late.coordinator || hedger.slow(c));
     // One that has said nothing since may be behind the same fault.
-    const second = this.#pool.take(slow, true, (c) => c.heardAt < late.sentAt);
+    const second = this.#pool.take({}, slow, true, (c) => c.heardAt < late.sentAt);
     if (!second) return;
     const answers = second.transport.call(kind, items.map(({ body }) => body), signal);
     await Promise.allSettled(
@@ -188,20 +210,26 @@ export class Client {
         second.answer(problem?.code !== "unavailable");
         if (problem || item.settled) return;
         item.settled = true;
-        item.resolve(ok);
+        this.#resolve(kind, item, ok, second);
         hedger.overtaken(late.coordinator);
       }),
     );
   }
 
   /** Tries coordinators until one gives an answer that another would not better. It can come back to one that was silent, or whose connection broke. */
-  async #call<T>(left: Cancellation, hedger: Hedger | undefined, attempt: (coordinator: Coordinator, signal: Cancellation) => Promise<T>): Promise<T> {
+  async #call<T>(
+    left: Cancellation,
+    hedger: Hedger | undefined,
+    wish: Wish,
+    attempt: (coordinator: Coordinator, signal: Cancellation) => Promise<T>,
+  ): Promise<T> {
+    this.#pool.pingAll();
     const tried: Coordinator[] = [];
     const broken = new Set<Coordinator>();
     let failure: unknown;
     let shed = false;
     const avoid = (c: Coordinator) => hedger?.avoids(c) ?? false;
-    for (let next, tries = 2 * this.#pool.members.length; tries > 0 && (next = this.#pool.take(tried, shed, avoid)); tries--) {
+    for (let next, tries = 2 * this.#pool.members.length; tries > 0 && (next = this.#pool.take(wish, tried, shed, avoid)); tries--) {
       left.throwIfAborted();
       const call = new Cancellation();
       left.onAbort(() => call.abort(left.reason));

@@ -2,17 +2,16 @@
 
 import { Backlog } from "./backlog.js";
 import type { Cancellation } from "./cancellation.js";
+import { Dealer, hashOf, prefer, type Wish } from "./deal.js";
 import type { Transport } from "./transport.js";
 
-/** Coordinators are equally near if their round trips are within this and a quarter of the shortest. */
-const nearSlackMs = 1;
-/** One with this many more than twice the open calls of another is falling behind. */
-const spareCalls = 8;
 /** One that shed a call shares its work with farther ones for this long. */
 const fullForMs = 1000;
 /** The least time that one which failed is tried only after the others. */
 const failedForMs = 500;
 const pingEveryMs = 1000;
+/** One that has had so many calls since its last ping gets the next this soon, to follow its load in a rush. */
+const [busyCalls, busyPingMs] = [100, 100];
 /** The first few are timed at once, as any one may have met a queue. */
 const firstTrips = 4;
 const keptTrips = 16;
@@ -23,6 +22,12 @@ const firstQuietMs = 500;
 const witnesses = 2;
 /** One that answers pings, but no call for the first of these times, is tried only after the others for the second. */
 const [stuckAfterMs, stuckForMs] = [3000, 10_000];
+/** The coordinators are listed once checks have been made for the first of these times, and then at the second while more are. */
+const [firstListingMs, listEveryMs] = [1000, 5000];
+/** Far more than a cluster has. */
+const mostListed = 256;
+
+export const isHTTPS = (url: string) => URL.canParse(url) && new URL(url).protocol === "https:";
 
 export class Coordinator {
   open = 0;
@@ -34,14 +39,35 @@ export class Coordinator {
   fullUntil = -Infinity;
   pingedAt = -Infinity;
   pinging = false;
+  /** The calls since its last ping. */
+  unpinged = 0;
   trips: number[] = [];
-  readonly backlog = new Backlog();
-
-  constructor(readonly transport: Transport) {}
-
+  #trippedAt = -Infinity;
   /** The shortest recent round trip, as the longer ones met a queue. It is infinite until one is known. */
-  get rtt(): number {
-    return Math.min(...this.trips);
+  rtt = Infinity;
+  readonly backlog = new Backlog();
+  /** The recent calls that it was dealt, and what it last said of its cores. */
+  dealt = 0;
+  load = 0;
+  readonly hash: number;
+  /** It was given to the client, and has been on the cluster's list. */
+  listed = false;
+
+  constructor(
+    readonly transport: Transport,
+    readonly learned = false,
+  ) {
+    this.hash = hashOf(transport.url);
+  }
+
+  /** Keeps the shortest trip of each second, so that many pings in a rush do not push out those from before it. */
+  noteTrip(tripMs: number): void {
+    const now = performance.now();
+    const merges = this.trips.length >= firstTrips && now - this.#trippedAt < pingEveryMs;
+    if (!merges) this.#trippedAt = now;
+    const shortest = Math.min(tripMs, (merges ? this.trips.pop() : undefined) ?? Infinity);
+    this.trips = [...this.trips, shortest].slice(-keptTrips);
+    this.rtt = Math.min(...this.trips);
   }
 
   get full(): boolean {
@@ -69,33 +95,76 @@ export class Coordinator {
   }
 }
 
-/** Keeps the coordinators that are good, unless none is. */
-function prefer(from: Coordinator[], good: (c: Coordinator) => boolean): Coordinator[] {
-  return from.some(good) ? from.filter(good) : from;
-}
-
 export class Pool {
-  readonly members: Coordinator[];
+  members: Coordinator[];
+  readonly dealer = new Dealer();
+  #listAt: number | undefined;
 
-  constructor(transports: Transport[]) {
-    this.members = transports.map((transport) => new Coordinator(transport));
+  constructor(
+    urls: string[],
+    private readonly connect: (url: string) => Transport,
+  ) {
+    this.members = urls.map((url) => new Coordinator(connect(url)));
   }
 
   /**
    * Returns the coordinator for a call that those have failed already. One that is down is left only if all are. After
    * one has shed the call, only those that have shed nothing lately are left.
    */
-  take(tried: Coordinator[], shed: boolean, avoid?: (c: Coordinator) => boolean): Coordinator | undefined {
-    this.#pingAll();
+  take({ area, issuer }: Wish, tried: Coordinator[], shed: boolean, avoid?: (c: Coordinator) => boolean): Coordinator | undefined {
     let left = prefer(this.members, (c) => !c.down).filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
     if (avoid) left = prefer(left, (c) => !avoid(c));
-    // A random part of a backlog counts as distance, so the longer it is, the more calls are shared with farther ones.
-    const part = Math.random();
-    const reach = Math.min(...left.filter((c) => !c.full).map((c) => 1.25 * c.rtt + nearSlackMs + part * c.backlog.waitMs));
-    left = prefer(left, (c) => c.rtt <= reach);
-    const fewest = Math.min(...left.map((c) => c.open));
-    left = prefer(left, (c) => c.open <= 2 * fewest + spareCalls);
-    return left[Math.floor(Math.random() * left.length)];
+    const taken = issuer && left.includes(issuer) ? issuer : this.dealer.deal(left, this.members, area);
+    if (taken) taken.unpinged++;
+    return taken;
+  }
+
+  /** Sends the pings that are due. */
+  pingAll(): void {
+    if (this.members.length === 1) return;
+    const now = performance.now();
+    for (const c of this.members) {
+      const unsure = !c.down && c.trips.length < firstTrips;
+      if (!c.pinging && (unsure || now - c.pingedAt >= (c.unpinged >= busyCalls ? busyPingMs : pingEveryMs))) void this.#ping(c);
+    }
+  }
+
+  /** Reads the cluster's list of coordinators, if that is due. */
+  learn(): void {
+    const now = performance.now();
+    if (now < (this.#listAt ??= now + firstListingMs)) return;
+    this.#listAt = now + listEveryMs;
+    const well = prefer(this.members, (c) => !c.down);
+    const transport = well[Math.floor(Math.random() * well.length)]?.transport;
+    transport
+      ?.list()
+      .then(async (urls) => {
+        if (urls.length === 0 || urls.length > mostListed) return;
+        if (this.members.length > 1) await this.relist(urls);
+        else if (!urls.includes(transport.url)) transport.lanes.setWidth(urls.length);
+      })
+      .catch(() => undefined);
+  }
+
+  /**
+   * Drops those that were learned and are no longer listed, and adds each new one if it answers a ping. It learns only
+   * while the URLs that it was given are the coordinators' own. Others are of proxies, which it must not go around.
+   */
+  async relist(listed: string[]): Promise<void> {
+    const given = this.members.filter((c) => !c.learned);
+    for (const c of given) c.listed ||= listed.includes(c.transport.url);
+    const urls = given.some((c) => c.listed) && given.every((c) => c.listed || c.trips.length === 0) ? listed : [];
+    const gone = this.members.filter((c) => c.learned && !urls.includes(c.transport.url));
+    this.members = this.members.filter((c) => !gone.includes(c));
+    for (const { transport } of gone) transport.abandon(new Error(`${transport.url} is no longer a coordinator`));
+    const isNew = (url: string) => isHTTPS(url) && !this.members.some((c) => c.transport.url === url);
+    await Promise.all(
+      urls.filter(isNew).map(async (url) => {
+        const c = new Coordinator(this.connect(url), true);
+        await this.#ping(c);
+        if (!c.down && isNew(url)) this.members.push(c);
+      }),
+    );
   }
 
   /**
@@ -119,14 +188,6 @@ export class Pool {
     coordinator.fail(stuckForMs);
   }
 
-  #pingAll(): void {
-    if (this.members.length === 1) return;
-    for (const c of this.members) {
-      const unsure = !c.down && c.trips.length < firstTrips;
-      if (!c.pinging && (unsure || performance.now() - c.pingedAt >= pingEveryMs)) void this.#ping(c);
-    }
-  }
-
   /** The witnesses are those that were pinged longest ago. */
   #pingWithWitnesses(quiet: Coordinator): void {
     if (!quiet.pinging) void this.#ping(quiet);
@@ -136,10 +197,11 @@ export class Pool {
 
   async #ping(coordinator: Coordinator): Promise<void> {
     coordinator.pinging = true;
-    coordinator.pingedAt = performance.now();
+    [coordinator.pingedAt, coordinator.unpinged] = [performance.now(), 0];
     try {
-      const { ready, tripMs } = await coordinator.transport.ping();
-      coordinator.trips = [...coordinator.trips, tripMs].slice(-keptTrips);
+      const { ready, tripMs, load } = await coordinator.transport.ping();
+      coordinator.noteTrip(tripMs);
+      coordinator.load = load;
       coordinator.hear(ready);
     } catch {
       coordinator.fail();

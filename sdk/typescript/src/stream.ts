@@ -11,6 +11,8 @@ import type { Cancellation } from "./cancellation.js";
 const tickMs = 250;
 /** A stream is pinged every second, and closed after this long with no call. */
 const [pingEveryMs, idleMs] = [1000, 30_000];
+/** It is quiet while a call has waited this long with no word from the coordinator. */
+const quietAfterMs = 2 * tickMs;
 /** A UTF-16 code unit takes up to three bytes, and a message may have 64 KiB. */
 const mostMessageLength = (64 << 10) / 3;
 
@@ -44,6 +46,8 @@ interface Call {
 export class Stream {
   /** Set once new calls must go to another stream. */
   retired = false;
+  quiet = false;
+  #onTrial = false;
   readonly #socket: WebSocket;
   readonly #open = new Map<number, Call>();
   readonly #unsent = new Map<number, string>();
@@ -93,6 +97,30 @@ export class Stream {
 
   get connected(): boolean {
     return this.#watch !== undefined;
+  }
+
+  /** Says that it has connected, and has passed its trial if it had one. */
+  get proven(): boolean {
+    return this.connected && !this.#onTrial;
+  }
+
+  /** The calls that have no answer yet. */
+  get open(): number {
+    return this.#open.size;
+  }
+
+  /** Has it proven only once its coordinator has said that it is ready. */
+  async putOnTrial(): Promise<void> {
+    this.#onTrial = true;
+    const { problem } = await this.#add("ping", "{}");
+    if (problem) this.retire();
+    else this.#onTrial = false;
+  }
+
+  /** Closes the stream once its open calls are answered. */
+  retire(): void {
+    this.retired = true;
+    this.#closeIfDone();
   }
 
   /** Sends calls together, and gives a promise of each one's answer. If `left` aborts, they are given up. */
@@ -150,7 +178,7 @@ export class Stream {
   }
 
   #receive(message: string): void {
-    this.#heardAt = this.#now;
+    [this.#heardAt, this.quiet] = [this.#now, false];
     try {
       for (const [, word, id, json = ""] of message.matchAll(/(\S+) (\d+) ([^\n]*)\n/gy)) {
         if (word === "bye") this.retired = true;
@@ -176,6 +204,7 @@ export class Stream {
   #tick(patienceMs: number): void {
     this.#now += tickMs;
     for (const [id, { madeAt }] of this.#open) {
+      this.quiet ||= this.#now - Math.max(madeAt, this.#heardAt) >= quietAfterMs;
       if (this.#now - madeAt <= patienceMs) break;
       const late = new Error(`${this.url} did not answer in time`);
       if (this.#heardAt <= madeAt) this.#fail(late);

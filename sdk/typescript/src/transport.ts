@@ -10,6 +10,7 @@ import { HttpsProxyAgent } from "https-proxy-agent";
 import type { Problem } from "./api.js";
 import { maxBodyBytes } from "./batch.js";
 import type { Cancellation } from "./cancellation.js";
+import { Lanes } from "./lanes.js";
 import { keptLookup } from "./lookup.js";
 import { proxyFor } from "./proxy.js";
 import { BrokenConnectionError, NoStreamError, type Result, Stream } from "./stream.js";
@@ -36,21 +37,26 @@ export type CallKind = keyof typeof paths;
 export class Transport {
   readonly #agent: AnyAgent;
   readonly #options;
-  /** The oldest first. There is more than one only after a slow handshake. */
-  #streams: Stream[] = [];
-  #dialledAt = -Infinity;
+  readonly lanes: Lanes;
   #plainUntil = -Infinity;
 
   constructor(
-    private readonly url: string,
+    readonly url: string,
     apiKey: string,
     ca: string | undefined,
-    private readonly oneURL: boolean,
+    oneURL: boolean,
   ) {
     const keep = { keepAlive: true, timeout: idleMs, lookup: keptLookup() };
     const proxy = proxyFor(url);
     this.#agent = proxy ? new HttpsProxyAgent(proxy, keep) : new Agent(keep);
     this.#options = { agent: this.#agent, ca, headers: { "Content-Type": "application/json", Authorization: `Bearer ${apiKey}` } };
+    const dial = (renewing: boolean) => {
+      if (renewing) this.#dropIdle(); // A kept connection may be to an address that the name has left.
+      return new Stream(url, { ...this.#options, handshakeTimeout: connectTimeoutMs }, callTimeoutMs, oneURL ? moveWhenFullMs : Infinity);
+    };
+    this.lanes = new Lanes(dial, oneURL ? redialMs : Infinity, (error) => {
+      if (error instanceof NoStreamError && error.status < 500) this.#plainUntil = performance.now() + plainForMs;
+    });
   }
 
   /** Makes calls of one kind, and gives a promise of each one's answer. */
@@ -58,7 +64,7 @@ export class Transport {
     const plain = (body: string | undefined) => this.fetch(paths[kind], body, signal);
     // A body that is too long could end the stream. It comes alone.
     if (performance.now() < this.#plainUntil || Buffer.byteLength(bodies[0] ?? "") > maxBodyBytes) return bodies.map(plain);
-    return this.#stream().send(kind, bodies, signal).map((answer, i) =>
+    return this.lanes.choose(bodies.length).send(kind, bodies, signal).map((answer, i) =>
       answer.catch((error: unknown) => {
         if (error instanceof BrokenConnectionError) this.#dropIdle();
         if (!(error instanceof NoStreamError)) throw error;
@@ -77,27 +83,24 @@ export class Transport {
     throw new Error(`${this.url} answered with the status ${String(response.statusCode)}`);
   }
 
-  async ping(): Promise<{ ready: boolean; tripMs: number }> {
+  /** It sends no API key. A coordinator that says nothing of its load is judged by its backlog alone. */
+  async ping(): Promise<{ ready: boolean; tripMs: number; load: number }> {
     const { response, tripMs } = await this.#send("/v1/ready", undefined, AbortSignal.timeout(pingTimeoutMs), padding);
-    return { ready: Number(response.resume().statusCode) < 500, tripMs };
+    const said = (await json(response).catch(() => null)) as { load?: unknown } | null;
+    return { ready: Number(response.statusCode) < 500, tripMs, load: Math.min(Number(said?.load) || 0, 1) };
+  }
+
+  /** Resolves to the URLs of the cluster's coordinators, or to none if there is no list, as with release 0.7.0. */
+  async list(): Promise<string[]> {
+    const { response } = await this.#send("/v1/coordinators", undefined, AbortSignal.timeout(pingTimeoutMs));
+    const { urls } = (await json(response)) as { urls?: unknown };
+    return Array.isArray(urls) ? urls.map(String) : [];
   }
 
   /** Gives up the connections of a coordinator that has fallen silent. New ones are quicker than TCP to notice a healed network. */
   abandon(reason: Error): void {
-    for (const stream of this.#streams) stream.end(reason);
+    this.lanes.end(reason);
     this.#dropIdle();
-  }
-
-  #stream(): Stream {
-    this.#streams = this.#streams.filter(({ retired }) => !retired);
-    const hung = this.oneURL && performance.now() - this.#dialledAt > redialMs;
-    const usable = this.#streams.find(({ connected }) => connected) ?? (hung ? undefined : this.#streams.at(-1));
-    if (usable) return usable;
-    const options = { ...this.#options, handshakeTimeout: connectTimeoutMs };
-    const stream = new Stream(this.url, options, callTimeoutMs, this.oneURL ? moveWhenFullMs : Infinity);
-    this.#streams.push(stream);
-    this.#dialledAt = performance.now();
-    return stream;
   }
 
   /** Whatever has broken one connection has probably broken the idle ones too. */
@@ -106,9 +109,8 @@ export class Transport {
   }
 
   /** Resolves once the answer begins. Its time limit leaves out the making of a connection. */
-  async #send(path: string, body: string | undefined, signal: AbortSignal, moreHeaders = {}) {
+  async #send(path: string, body: string | undefined, signal: AbortSignal, headers: Record<string, string> = this.#options.headers) {
     const began = performance.now();
-    const headers = { ...this.#options.headers, ...moreHeaders };
     const sent = request(this.url + path, { ...this.#options, headers, method: body === undefined ? "GET" : "POST", signal }).end(body);
     const limit = (ms: number) => setTimeout(() => sent.destroy(new Error(`${this.url} did not answer in time`)), ms).unref();
     let timer = limit(connectTimeoutMs);

@@ -12,7 +12,8 @@ let serve: (by: Transport) => Promise<Answer>;
 let calls: Transport[] = [];
 
 // No connection is made.
-mock.method(Transport.prototype, "ping", () => Promise.resolve({ ready: true, tripMs: 1 }));
+mock.method(Transport.prototype, "ping", () => Promise.resolve({ ready: true, tripMs: 1, load: 0 }));
+mock.method(Transport.prototype, "list", () => Promise.resolve([]));
 mock.method(Transport.prototype, "call", function (this: Transport, _: string, bodies: string[]) {
   return bodies.map(() => (calls.push(this), serve(this)));
 });
