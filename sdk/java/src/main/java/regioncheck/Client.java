@@ -14,11 +14,13 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -26,22 +28,27 @@ import javax.net.ssl.TrustManagerFactory;
 /**
  * Calls a cluster from a tenant's backend. It is safe for concurrent use, so share one.
  *
- * <p>It takes the coordinators in rotation, tries another when one fails or is silent, and for a while tries that one last.
+ * <p>It spreads calls over the nearest coordinators, and tries another when one fails or is silent. Given two or more, it learns the rest.
  * It follows no redirect, which would send the API key elsewhere, or fetch keys from there.
  */
 public final class Client {
   /** It outlasts the ledger's election of a new leader. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
-  /** With one coordinator, a call that has had no answer for so long is repeated on another connection. */
-  private static final Duration LONE_PATIENCE = Duration.ofSeconds(3);
   /** The least wait before a submission is repeated. */
   private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
+  /** Going on at once after "unavailable" costs so many successes, beyond a first burst, so that retries cannot multiply an outage's load. */
+  private static final int SUCCESSES_PER_RETRY = 10;
+  private static final int RETRY_BURST = 1000;
 
   private record Submission(String token, String[] reports) {}
 
-  private final List<Coordinator> coordinators;
+  private record Reply(JsonObject json, Coordinator from) {}
+
+  private final Pool pool;
+  private final Learner learner;
+  private final Issued issued = new Issued();
   private final Duration timeout;
-  private final AtomicInteger rotation = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final AtomicInteger retryDebt = new AtomicInteger();
 
   /** Trusts the JVM's own authorities, and gives each call 5 s. */
   public Client(List<String> urls, String apiKey) throws GeneralSecurityException {
@@ -57,7 +64,17 @@ public final class Client {
     if (urls.isEmpty() || timeout.toMillis() <= 0) {
       throw new IllegalArgumentException("a client needs a coordinator's URL, and a timeout above zero");
     }
-    this.coordinators = urls.stream().distinct().map(url -> new Coordinator(url, apiKey.strip(), tls, environment)).toList();
+    if (apiKey.strip().chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException("the API key has a control character");
+    }
+    List<String> distinct = urls.stream().map(url -> url.strip().replaceFirst("/$", "")).distinct().toList();
+    for (String url : distinct) {
+      if (!Transport.isHttps(url)) {
+        throw new IllegalArgumentException("the coordinator URL \"" + url + "\" is not of the form https://HOST:PORT");
+      }
+    }
+    this.pool = new Pool(distinct, url -> new Transport(url, apiKey.strip(), tls, environment, distinct.size() == 1));
+    this.learner = new Learner(pool);
     this.timeout = timeout;
   }
 
@@ -79,12 +96,17 @@ public final class Client {
 
   /** Asks for a challenge. It does not wait out a retry-later, which it throws as a {@link ProblemException}. */
   public Challenge challenge(Ask ask) throws IOException, InterruptedException {
-    JsonObject challenge = call("/v1/challenges", ask.json().toString(), deadline());
-    JsonElement token = challenge.remove("token");
+    int area = Dealer.areaOf(ask.json());
+    learner.remind(Pool.now());
+    Reply reply = call(Transport.Kind.ASK, ask.json().toString(), new Dealer.Wish(area, null), deadline());
+    JsonElement token = reply.json().remove("token");
     if (token == null) {
       throw new IOException("the answer is not a challenge");
     }
-    return new Challenge(token.getAsString(), challenge.toString());
+    if (!pool.oneUrl) {
+      issued.put(token.getAsString(), new Dealer.Wish(area, reply.from()));
+    }
+    return new Challenge(token.getAsString(), reply.json().toString());
   }
 
   /**
@@ -99,9 +121,10 @@ public final class Client {
       throw new IOException("the reports are not a JSON array of strings", e);
     }
     long deadline = deadline();
+    learner.remind(Pool.now());
     while (true) {
       try {
-        return Json.GSON.fromJson(call("/v1/verdicts", body, deadline), Verdict.class);
+        return Json.GSON.fromJson(call(Transport.Kind.SUBMIT, body, issued.take(token), deadline).json(), Verdict.class);
       } catch (ProblemException e) {
         if (!e.retryLater() || !pause(e.retryAfter(), deadline)) {
           throw e;
@@ -116,7 +139,7 @@ public final class Client {
 
   /** Fetches the JSON of the keys that verdicts are signed with. */
   public String keys() throws IOException, InterruptedException {
-    return call("/v1/keys", null, deadline()).toString();
+    return call(Transport.Kind.KEYS, null, Dealer.Wish.ANYWHERE, deadline()).json().toString();
   }
 
   private long deadline() {
@@ -133,43 +156,67 @@ public final class Client {
     return true;
   }
 
-  /** Tries each coordinator until one gives an answer that another would not better. One that gave none gets a second try. */
-  private JsonObject call(String path, String body, long deadline) throws IOException, InterruptedException {
-    List<Coordinator> tries = inOrder();
+  /** Tries coordinators until one gives an answer that another would not better. One that gave none gets a second try. */
+  private Reply call(Transport.Kind kind, String body, Dealer.Wish wish, long deadline) throws IOException, InterruptedException {
+    List<Coordinator> tried = new ArrayList<>();
+    List<Coordinator> broken = new ArrayList<>();
+    boolean shed = false;
     IOException failure = new HttpTimeoutException("the call's time is up");
-    for (int i = 0; i < tries.size() && deadline - System.nanoTime() > 0; i++) {
+    for (int tries = 2 * pool.size(); tries > 0 && deadline - System.nanoTime() > 0; tries--) {
+      Coordinator next = pool.choose(wish, tried, shed, Pool.now());
+      if (next == null) {
+        break;
+      }
       try {
-        return tries.get(i).call(path, body, patience(i), deadline);
+        return new Reply(attempt(next, kind, body, wish, deadline), next);
       } catch (ProblemException e) {
-        // Going on after a second retry-later would multiply an overload.
-        if (!e.local() || failure instanceof ProblemException) {
+        if (!e.local() || e.unavailable() && !mayRetry()) {
           throw e;
         }
+        shed |= !e.unavailable();
         failure = e;
+        tried.add(next);
       } catch (IOException e) {
         failure = failure instanceof ProblemException ? failure : e;
-        if (i < coordinators.size()) {
-          tries.add(tries.get(i));
+        if (!(e instanceof Pool.Silence)) {
+          (broken.contains(next) ? tried : broken).add(next);
         }
       }
     }
     throw failure;
   }
 
-  /** Returns how many nanoseconds of silence end the try with that index. */
-  private long patience(int index) {
-    if (coordinators.size() > 1) {
-      return timeout.toNanos() / 4;
+  private JsonObject attempt(Coordinator c, Transport.Kind kind, String body, Dealer.Wish wish, long deadline) throws IOException, InterruptedException {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    double sentAt = Pool.now();
+    pool.begin(c, answer, sentAt);
+    try {
+      c.transport.call(kind, body, answer);
+      JsonObject json = await(answer, deadline).read(c.url);
+      pool.succeeded(c, kind, wish.area(), sentAt);
+      retryDebt.updateAndGet(debt -> Math.max(debt - 1, 0));
+      return json;
+    } catch (IOException e) {
+      pool.failed(c, e);
+      throw e;
+    } catch (TimeoutException e) {
+      throw new HttpTimeoutException(c.url + " did not answer in time");
+    } finally {
+      answer.complete(null);
+      pool.end(c, answer);
     }
-    return index == 0 ? Math.min(LONE_PATIENCE.toNanos(), timeout.toNanos()) : timeout.toNanos();
   }
 
-  private List<Coordinator> inOrder() {
-    List<Coordinator> order = new ArrayList<>(coordinators);
-    List<Coordinator> avoided = order.stream().filter(Coordinator::avoid).toList();
-    order.removeAll(avoided);
-    Collections.rotate(order, rotation.getAndIncrement());
-    order.addAll(avoided);
-    return order;
+  private static Answer await(CompletableFuture<Answer> answer, long deadline) throws IOException, InterruptedException, TimeoutException {
+    try {
+      return answer.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
+    }
+  }
+
+  private boolean mayRetry() {
+    int most = (RETRY_BURST - 1) * SUCCESSES_PER_RETRY;
+    return retryDebt.getAndUpdate(debt -> debt > most ? debt : debt + SUCCESSES_PER_RETRY) <= most;
   }
 }

@@ -1,100 +1,109 @@
 package regioncheck;
 
-import com.google.gson.JsonObject;
-import com.google.gson.JsonParseException;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.ProxySelector;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.Base64;
-import java.util.Map;
-import javax.net.ssl.SSLContext;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
-/** One coordinator, as a client sees it. After a failure it is avoided, but for one trial call in each period, until it answers. */
+/** What a client knows of one coordinator. The pool's monitor guards it. Times are in milliseconds. */
 final class Coordinator {
-  private static final Duration AVOID_FOR = Duration.ofSeconds(5);
+  /** The first few round trips are timed at once, as any one may have met a queue. */
+  private static final int FIRST_TRIPS = 4;
+  private static final int KEPT_TRIPS = 16;
+  private static final int PING_MS = 1000;
+  /** How often one that is quiet is pinged. */
+  static final int HASTY_PING_MS = 40;
+  /** One that has had so many calls since its last ping gets the next this soon, to follow its load in a rush. */
+  private static final int BUSY_CALLS = 100;
+  private static final int BUSY_PING_MS = 100;
+  /** The least time that one which failed is tried only after the others. */
+  static final int FAILED_MS = 500;
 
-  private final Pool pool;
-  /** Null unless the environment names one. */
-  private final URI proxy;
-  private final String url;
-  private final String apiKey;
-  private boolean failed;
-  private long trialAt;
+  final String url;
+  final int hash;
+  final Transport transport;
+  /** It came from the cluster's list. */
+  final boolean learned;
+  /** It was given to the client, and has been on that list. */
+  boolean listed;
 
-  Coordinator(String url, String apiKey, SSLContext tls, Map<String, String> environment) {
-    this.url = url.strip().replaceFirst("/$", "");
-    this.apiKey = apiKey;
-    if (!this.url.startsWith("https://") || URI.create(this.url).getHost() == null) {
-      throw new IllegalArgumentException("the coordinator URL \"" + url + "\" is not of the form https://HOST:PORT");
-    }
-    HttpClient.Builder http = HttpClient.newBuilder().sslContext(tls).version(HttpClient.Version.HTTP_1_1).followRedirects(HttpClient.Redirect.NEVER);
-    this.proxy = Proxies.find(URI.create(this.url), environment);
-    if (proxy != null) {
-      http.proxy(ProxySelector.of(InetSocketAddress.createUnresolved(proxy.getHost(), proxy.getPort() < 0 ? 80 : proxy.getPort())));
-    }
-    this.pool = new Pool(http::build);
+  /** Its calls that have no answer yet. Since it has had some, none has been answered from waitingSince, and no ping either from owedSince. */
+  final Set<CompletableFuture<Answer>> owed = new HashSet<>();
+  double waitingSince;
+  double owedSince;
+  double heardAt = Pool.NEVER;
+  boolean down;
+  private double downUntil = Pool.NEVER;
+  double fullUntil = Pool.NEVER;
+
+  int open;
+  /** The recent calls that it was dealt. */
+  double dealt;
+  /** What it last said of its cores. */
+  double load;
+  final Backlog backlog = new Backlog();
+
+  boolean pinging;
+  double pingedAt = Pool.NEVER;
+  int unpinged;
+  /** The shortest recent round trip, as the longer ones met a queue. It is infinite until one is known. */
+  double rtt = Double.POSITIVE_INFINITY;
+  private final Deque<Double> trips = new ArrayDeque<>();
+  private double trippedAt;
+
+  Coordinator(String url, Transport transport, boolean learned) {
+    this.url = url;
+    this.hash = Dealer.hashOf(url);
+    this.transport = transport;
+    this.learned = learned;
   }
 
-  /** Says whether a new call should try the others first. */
-  synchronized boolean avoid() {
-    return failed && trialAt - System.nanoTime() > 0;
+  boolean hasAnswered() {
+    return !trips.isEmpty();
   }
 
-  /** Posts the body, or with null gets the path. The times are as for {@link Pool#send}. */
-  JsonObject call(String path, String body, long patience, long deadline) throws IOException, InterruptedException {
-    noteCall();
-    try {
-      JsonObject answer = read(pool.send(request(path, body), patience, deadline));
-      noteResult(Duration.ZERO);
-      return answer;
-    } catch (ProblemException e) {
-      noteResult(e.local() ? e.retryAfter() : Duration.ZERO);
-      throw e;
-    } catch (IOException e) {
-      noteResult(AVOID_FOR);
-      throw e;
+  /** Keeps the shortest trip of each second, so that many pings in a rush do not push out those from before it. */
+  void noteTrip(double trip, double now) {
+    if (trips.size() >= FIRST_TRIPS && now - trippedAt < PING_MS) {
+      trips.addLast(Math.min(trips.removeLast(), trip));
+    } else {
+      trips.addLast(trip);
+      trippedAt = now;
+    }
+    if (trips.size() > KEPT_TRIPS) {
+      trips.removeFirst();
+    }
+    rtt = Collections.min(trips);
+  }
+
+  void owe(CompletableFuture<Answer> answer, double now) {
+    if (owed.isEmpty()) {
+      waitingSince = now;
+      owedSince = now;
+    }
+    owed.add(answer);
+  }
+
+  /** Notes an answer, and whether it shows that the coordinator can serve. */
+  void hear(boolean serving, double now) {
+    heardAt = now;
+    owedSince = now;
+    if (!serving) {
+      avoidUntil(now + FAILED_MS);
+    } else if (now >= downUntil) {
+      down = false;
     }
   }
 
-  private synchronized void noteCall() {
-    trialAt = System.nanoTime() + AVOID_FOR.toNanos();
+  void avoidUntil(double until) {
+    down = true;
+    downUntil = Math.max(downUntil, until);
   }
 
-  private synchronized void noteResult(Duration avoidFor) {
-    failed = !avoidFor.isZero();
-    trialAt = System.nanoTime() + avoidFor.toNanos();
-  }
-
-  private HttpRequest request(String path, String body) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path));
-    if (body != null) {
-      request.header("Authorization", "Bearer " + apiKey).header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body));
-    }
-    if (proxy != null && proxy.getUserInfo() != null) { // The JDK sends this only in its request for a tunnel.
-      request.header("Proxy-Authorization", "Basic " + Base64.getEncoder().encodeToString(proxy.getUserInfo().getBytes(StandardCharsets.UTF_8)));
-    }
-    return request.build();
-  }
-
-  private JsonObject read(HttpResponse<String> response) throws IOException {
-    String strange = url + " answered " + response.statusCode() + ", and not as a coordinator does";
-    try {
-      JsonObject answer = Json.GSON.fromJson(response.body(), JsonObject.class);
-      if (answer != null && response.statusCode() / 100 == 2) {
-        return answer;
-      }
-      if (answer != null && response.statusCode() >= 400 && answer.has("code")) {
-        throw new ProblemException(Json.GSON.fromJson(answer, ProblemException.Problem.class));
-      }
-    } catch (JsonParseException e) {
-      throw new IOException(strange, e);
-    }
-    throw new IOException(strange);
+  boolean pingIsDue(boolean hasty, double now) {
+    boolean unsure = !down && trips.size() < FIRST_TRIPS;
+    return !pinging && now - pingedAt >= (hasty || unsure ? HASTY_PING_MS : down ? FAILED_MS : unpinged >= BUSY_CALLS ? BUSY_PING_MS : PING_MS);
   }
 }

@@ -32,8 +32,12 @@ public final class ProblemException extends IOException {
     return Duration.ofMillis(problem.retryAfterMs());
   }
 
+  boolean unavailable() {
+    return "unavailable".equals(code());
+  }
+
   /** Says whether another coordinator might answer otherwise. */
   boolean local() {
-    return "unavailable".equals(code()) || "overloaded".equals(code()) && !problem.everywhere();
+    return unavailable() || "overloaded".equals(code()) && !problem.everywhere();
   }
 }

@@ -29,6 +29,11 @@ record TimeLimit(Duration limit, ScheduledExecutorService alarms) {
     this(limit, ALARMS);
   }
 
+  /** Repeats a task that never blocks, until it is cancelled. */
+  static Future<?> every(int millis, Runnable task) {
+    return ALARMS.scheduleWithFixedDelay(task, millis, millis, TimeUnit.MILLISECONDS);
+  }
+
   /** Waits for an event, and leaves it as it is if the time is up first. */
   void await(String what, CompletableFuture<?> event) throws GateException, IOException, InterruptedException {
     get(what, event.copy(), () -> { });
@@ -70,7 +75,7 @@ record TimeLimit(Duration limit, ScheduledExecutorService alarms) {
   }
 
   private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "regioncheck-session");
+    Thread thread = new Thread(work, "regioncheck");
     thread.setDaemon(true);
     return thread;
   }

@@ -9,34 +9,33 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClientTest {
-  private static final String PASSWORD = "unused";
   private static final Ask ASK = new Ask("ann", "ed25519:ann", List.of("US-CO"));
   private static final Reply OK = new Reply(200, "{'token': 't', 'challenge': 'c'}");
   private static final Reply SILENCE = new Reply(0, "");
@@ -52,16 +51,7 @@ class ClientTest {
 
   @BeforeAll
   static void makeCertificate(@TempDir Path dir) throws Exception {
-    Path file = dir.resolve("keys.p12");
-    assertEquals(0, new ProcessBuilder("keytool", "-genkeypair", "-keyalg", "EC", "-dname", "CN=test", "-ext", "san=ip:127.0.0.1,dns:checks.test",
-        "-storepass", PASSWORD, "-keystore", file.toString()).start().waitFor());
-    KeyStore store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
-    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
-    keys.init(store, PASSWORD.toCharArray());
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(store);
-    tls = SSLContext.getInstance("TLS");
-    tls.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    tls = Certificates.selfSigned(dir);
   }
 
   @AfterEach
@@ -70,7 +60,7 @@ class ClientTest {
     threads.shutdownNow();
   }
 
-  /** Starts a coordinator that gives the replies in order, and then repeats the last. A redirect's body is its target. */
+  /** Starts a coordinator that takes no stream, gives the replies in order, and then repeats the last. A redirect's body is its target. */
   private String coordinator(Reply... replies) throws IOException {
     HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.setHttpsConfigurator(new HttpsConfigurator(tls));
@@ -84,11 +74,17 @@ class ClientTest {
       given.add(reply);
       if (reply != SILENCE) {
         exchange.getResponseHeaders().add("Location", reply.body());
-        exchange.sendResponseHeaders(reply.status(), reply.body().length());
+        exchange.sendResponseHeaders(reply.status(), reply == OK ? 0 : reply.body().length()); // 0 is in chunks.
         exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
         exchange.close();
       }
     });
+    for (String path : List.of("/v1/stream", "/v1/coordinators", "/v1/ready")) {
+      server.createContext(path, exchange -> {
+        exchange.sendResponseHeaders("/v1/ready".equals(path) ? 200 : 404, -1);
+        exchange.close();
+      });
+    }
     server.start();
     servers.add(server);
     return "https://127.0.0.1:" + server.getAddress().getPort();
@@ -103,28 +99,19 @@ class ClientTest {
   }
 
   @Test
-  void goesOnFromCoordinatorsThatAreDeadSilentOrUnavailable() throws Exception {
-    String dead = coordinator(OK);
-    List<String> faulty = List.of(dead, coordinator(SILENCE), coordinator(problem(503, "unavailable", 0, false)), coordinator(new Reply(502, "<html>")));
+  void goesOnFromCoordinatorsThatAreDeadSilentFullOrUnavailable() throws Exception {
     String well = coordinator(OK);
-    servers.remove(0).stop(0);
-    for (String url : faulty) {
-      Client client = client(url, well);
-      for (int call = 0; call < 2; call++) {
-        assertEquals(new Challenge("t", "{\"challenge\":\"c\"}"), client.challenge(ASK));
+    for (Reply fault : List.of(SILENCE, problem(503, "unavailable", 0, false), problem(429, "overloaded", 5000, false), new Reply(502, "<html>"))) {
+      String faulty = coordinator(fault);
+      for (int region = 0; !given.contains(fault); region++) { // A new client's first call goes by its region alone.
+        assertEquals(new Challenge("t", "{\"challenge\":\"c\"}"), client(faulty, well).challenge(new Ask("ann", "key", List.of("R" + region))));
       }
     }
-    assertEquals(4, Set.copyOf(given).size());
-  }
-
-  @Test
-  void leavesAnOverloadedCoordinatorAloneForAsLongAsItAsks() throws Exception {
-    Reply full = problem(429, "overloaded", 600_000, false);
-    Client client = client(coordinator(full), coordinator(OK));
-    for (int call = 0; call < 6; call++) {
-      client.challenge(ASK);
+    String dead = coordinator(OK);
+    servers.remove(servers.size() - 1).stop(0);
+    for (int region = 0; region < 10; region++) {
+      assertEquals("t", client(dead, well).challenge(new Ask("ann", "key", List.of("R" + region))).token());
     }
-    assertEquals(1, Collections.frequency(given, full));
   }
 
   @Test
@@ -150,14 +137,18 @@ class ClientTest {
   @Test
   void aSilentCoordinatorCausesFewHandshakesAndIsUsedAgain() throws Exception {
     try (Middlebox box = new Middlebox(coordinator(OK))) {
-      Coordinator paused = new Coordinator("https://" + box.address(), "key", tls, Map.of());
-      box.forgotten = Pool.MOST_OPENING;
-      long patience = Duration.ofSeconds(20).toNanos();
-      for (int call = 0; call < 3 * Pool.MOST_OPENING; call++) {
-        assertThrows(IOException.class, () -> paused.call("/", null, 1, System.nanoTime() + patience));
+      Requests paused = new Requests(new Dialer(URI.create("https://" + box.address()), tls, Map.of()), 5000, 20_000);
+      box.forgotten = Requests.MOST_OPENING;
+      for (int call = 0; call < 3 * Requests.MOST_OPENING; call++) {
+        paused.send("/", "", null, () -> { }, CompletableFuture.completedFuture(null));
       }
-      paused.call("/", null, patience, System.nanoTime() + patience);
-      assertTrue(box.accepted.size() <= 2 * Pool.MOST_OPENING + 1, "a slow machine may outlast the first requests' grace, but not the next ones' too");
+      while (box.accepted.size() < Requests.MOST_OPENING) {
+        Thread.sleep(10);
+      }
+      CompletableFuture<Answer> answer = new CompletableFuture<>();
+      paused.send("/", "", null, () -> { }, answer);
+      assertEquals(200, answer.get().status());
+      assertTrue(box.accepted.size() <= 2 * Requests.MOST_OPENING + 1, "a slow machine may outlast the first handshakes, but not the next ones too");
     }
   }
 
@@ -170,6 +161,7 @@ class ClientTest {
         call.get();
       }
       box.forgotten = box.accepted.size();
+      assertTrue(client.keys().contains("token"));
       assertEquals("t", client.challenge(ASK).token());
     }
   }
@@ -200,6 +192,25 @@ class ClientTest {
     for (String entry : entries) {
       URI proxy = Proxies.find(URI.create("https://" + host), Map.of("HTTPS_PROXY", "proxy.test:3128", "NO_PROXY", entry));
       assertEquals(proxied ? URI.create("http://proxy.test:3128") : null, proxy, host + " with " + entry);
+    }
+  }
+
+  @Test
+  void refusesACertificateForAnotherName() throws Exception {
+    try (Middlebox proxy = new Middlebox(coordinator(OK))) {
+      proxy.isProxy = true;
+      Client client = new Client(List.of("https://other.test"), "key", tls, Duration.ofSeconds(20), Map.of("HTTPS_PROXY", proxy.address()));
+      assertThrows(SSLHandshakeException.class, () -> client.challenge(ASK));
+      assertEquals(List.of(), given);
+    }
+  }
+
+  @Test
+  void triesEveryAddressOfAName() throws Exception {
+    List<InetAddress> addresses = List.of(InetAddress.getByName("127.0.0.1"), InetAddress.getByName("127.0.0.2"));
+    assertEquals(List.of(addresses.get(1), addresses.get(0)), Dialer.inTurn(addresses, 1));
+    try (Socket made = Dialer.connectAny(Dialer.inTurn(addresses, 1), URI.create(coordinator(OK)).getPort(), 20_000)) {
+      assertEquals(addresses.get(0), made.getInetAddress());
     }
   }
 
