@@ -26,8 +26,11 @@ const (
 	// Until hardLoad, the checks of slow areas stay near and the others spill, since it is the slow ones that make the p99.
 	// A check takes about slowTrips times as much longer as its submission does.
 	hardLoad, slowTrips = 0.85, 3
-	// A coordinator with a wait of halfShareWait is due half as many calls as one with none.
-	halfShareWait = 40 * time.Millisecond
+	// A submission keeps to its issuer unless the queue there is longer than issuerPatience.
+	issuerPatience = 50 * time.Millisecond
+	// A full coordinator is due half as many calls as an idle one, and so is one with a queue of halfShareQueue. None is due
+	// less than leastDue of that, or the client would not see its queue end.
+	halfShareQueue, leastDue = 20 * time.Millisecond, 0.1
 
 	// No coordinator is dealt over mostShare times what it is due, of about the last dealtWindow calls for each coordinator.
 	mostShare, dealtWindow = 1.25, 128
@@ -89,7 +92,10 @@ func (c *coordinator) wait(excused time.Duration) time.Duration {
 	return max(c.backlog.wait, time.Duration((c.load-easyLoad)/(1-easyLoad)*float64(fullWait))-excused, 0)
 }
 
-func (c *coordinator) due() float64 { return 1 / (1 + float64(c.wait(0))/float64(halfShareWait)) }
+func (c *coordinator) due() float64 {
+	queue := float64(c.backlog.wait) / float64(halfShareQueue)
+	return max(1/(1+max(c.load-easyLoad, 0)/(1-easyLoad)+queue*queue), leastDue)
+}
 
 // nearest returns those that are about as near as the nearest with room, and are keeping up. A random part of a
 // coordinator's wait counts as distance, so the longer that is, the more of its calls it shares with farther ones.
@@ -113,10 +119,19 @@ func (d *dealer) deal(from, all []*coordinator, a area) (first *coordinator) {
 	if a == 0 {
 		a = area(rand.Uint32())
 	}
-	dealt, due := 1.0, 0.0
+	dealt, due, counted := 0.0, 0.0, 0
 	for _, c := range from {
-		dealt, due = dealt+c.dealt, due+c.due()
+		if due += c.due(); c.counted {
+			dealt, counted = dealt+c.dealt, counted+1
+		}
 	}
+	mean := dealt / float64(max(counted, 1))
+	for _, c := range from {
+		if !c.counted { // It is new or back, and must not get every call until it has caught up.
+			c.dealt, c.counted = mean, true
+		}
+	}
+	dealt = 1 + mean*float64(len(from))
 	for _, c := range from {
 		if c.dealt < mostShare*dealt*c.due()/due && (first == nil || a.rank(c) > a.rank(first)) {
 			first = c

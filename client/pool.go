@@ -56,6 +56,7 @@ type coordinator struct {
 	open int
 	// dealt counts the recent calls that it was dealt, and load is what it last said of its cores.
 	dealt, load float64
+	counted     bool // It has not been down since dealt was set.
 	// owed has the calls that should be answered promptly, and how to end each. While it has had some, no call has been
 	// answered since waitingSince, and neither a call nor a ping since owedSince.
 	owed                    map[*context.CancelCauseFunc]bool
@@ -114,7 +115,7 @@ func (p *pool) take(w wish, tried []*coordinator, shed bool, avoid func(*coordin
 	case p.sticky && slices.Contains(left, p.home):
 	case p.sticky:
 		p.home = p.deal(left, p.members, 0)
-	case issuer >= 0:
+	case issuer >= 0 && left[issuer].backlog.wait <= issuerPatience:
 		p.home = left[issuer]
 	default:
 		p.home = p.deal(p.nearest(left, w.area, full), p.members, w.area)
@@ -157,7 +158,7 @@ func (c *coordinator) hear(serving bool, now time.Time) {
 func (c *coordinator) fail(now time.Time) { c.avoidUntil(now.Add(failedFor)) }
 
 func (c *coordinator) avoidUntil(until time.Time) {
-	if c.down = true; until.After(c.downUntil) {
+	if c.down, c.counted = true, false; until.After(c.downUntil) {
 		c.downUntil = until
 	}
 }

@@ -26,6 +26,7 @@ type dealCase struct {
 		Load       float64
 		Open       int
 		Down, Full bool
+		Joins      int
 		Share      [2]float64
 	}
 	Homes         map[string][2]float64
@@ -82,6 +83,13 @@ func (d dealCase) play(calls int) map[string][]float64 {
 		p.noteSubmission(area(hashOf(region)), millis(d.SubmitMs[region]))
 	}
 	for i := range calls {
+		for n, c := range d.Coordinators {
+			if i < c.Joins {
+				p.members[n].fail(noon)
+			} else if c.Joins > 0 {
+				p.members[n].down = false
+			}
+		}
 		region, w := regions[37*i%len(regions)], wish{issuer: numbered(d.Issuer)}
 		if region != "" {
 			w.area = area(hashOf(region))

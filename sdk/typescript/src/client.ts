@@ -163,7 +163,7 @@ export class Client {
     for (const { signal } of items) signal.onAbort(noteLeaving);
     noteLeaving();
     try {
-      await this.#call(left, hedger, { issuer: first }, async (coordinator, signal) => {
+      await this.#call(left, hedger, { dealt: first }, async (coordinator, signal) => {
         for (const item of pending) if (item.signal.aborted) item.reject(item.signal.reason);
         pending = pending.filter((item) => !item.signal.aborted && !item.settled);
         const sent = pending;

@@ -11,8 +11,8 @@ const spareCalls = 8;
 const [easyLoad, fullWaitMs] = [0.5, 50];
 /** Until this load, the checks of slow areas stay near. A check takes so many times as much longer as its submission does. */
 const [hardLoad, slowTrips] = [0.85, 3];
-/** A coordinator with this wait is due half as many calls as one with none. */
-const halfShareWaitMs = 40;
+/** A full coordinator is due half as many calls as an idle one, and so is one with this queue. None is due less than this share. */
+const [halfShareQueueMs, leastDue] = [20, 0.1];
 /** None is dealt over so many times what it is due, of about so many recent calls for each coordinator. */
 const [mostShare, dealtWindow] = [1.25, 128];
 const mostAreas = 1024;
@@ -25,6 +25,8 @@ export interface Wish {
   area?: number;
   /** It gave the challenge, and has kept room for its submission. */
   issuer?: Coordinator;
+  /** The calls of this batch have each been dealt to it. */
+  dealt?: Coordinator;
 }
 
 /** FNV-1a. */
@@ -53,7 +55,9 @@ function waitMs({ load, backlog }: Coordinator, excusedMs: number): number {
   return Math.max(backlog.waitMs, ((load - easyLoad) / (1 - easyLoad)) * fullWaitMs - (load < hardLoad ? excusedMs : 0), 0);
 }
 
-const due = (c: Coordinator) => 1 / (1 + waitMs(c, 0) / halfShareWaitMs);
+function due({ load, backlog }: Coordinator): number {
+  return Math.max(1 / (1 + Math.max(load - easyLoad, 0) / (1 - easyLoad) + (backlog.waitMs / halfShareQueueMs) ** 2), leastDue);
+}
 
 /** Keeps those that are good, unless none is. */
 export function prefer<T>(from: T[], good: (c: T) => boolean): T[] {
@@ -76,7 +80,11 @@ export class Dealer {
   /** Returns the area's first coordinator, of the nearest with room, that has not had more than its share. */
   deal(well: Coordinator[], all: Coordinator[], area = Math.random() * 2 ** 32): Coordinator | undefined {
     const from = this.#nearest(well, area);
-    const dealt = from.reduce((sum, c) => sum + c.dealt, 1);
+    const counted = from.filter((c) => c.counted);
+    const mean = counted.reduce((sum, c) => sum + c.dealt, 0) / Math.max(counted.length, 1);
+    // One that is new or back must not get every call until it has caught up.
+    for (const c of from) if (!c.counted) [c.dealt, c.counted] = [mean, true];
+    const dealt = 1 + mean * from.length;
     const dues = from.reduce((sum, c) => sum + due(c), 0);
     let first: Coordinator | undefined;
     for (const c of from) {

@@ -7,6 +7,8 @@ import type { Transport } from "./transport.js";
 
 /** One that shed a call shares its work with farther ones for this long. */
 const fullForMs = 1000;
+/** A submission keeps to its issuer unless the queue there is longer than this. */
+const issuerPatienceMs = 50;
 /** The least time that one which failed is tried only after the others. */
 const failedForMs = 500;
 const pingEveryMs = 1000;
@@ -49,6 +51,8 @@ export class Coordinator {
   /** The recent calls that it was dealt, and what it last said of its cores. */
   dealt = 0;
   load = 0;
+  /** It has not been down since `dealt` was set. */
+  counted = false;
   readonly hash: number;
   /** It was given to the client, and has been on the cluster's list. */
   listed = false;
@@ -86,7 +90,7 @@ export class Coordinator {
   }
 
   fail(forMs = failedForMs): void {
-    this.down = true;
+    [this.down, this.counted] = [true, false];
     this.downUntil = Math.max(this.downUntil, performance.now() + forMs);
   }
 
@@ -111,10 +115,11 @@ export class Pool {
    * Returns the coordinator for a call that those have failed already. One that is down is left only if all are. After
    * one has shed the call, only those that have shed nothing lately are left.
    */
-  take({ area, issuer }: Wish, tried: Coordinator[], shed: boolean, avoid?: (c: Coordinator) => boolean): Coordinator | undefined {
+  take({ area, issuer, dealt }: Wish, tried: Coordinator[], shed: boolean, avoid?: (c: Coordinator) => boolean): Coordinator | undefined {
     let left = prefer(this.members, (c) => !c.down).filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
     if (avoid) left = prefer(left, (c) => !avoid(c));
-    const taken = issuer && left.includes(issuer) ? issuer : this.dealer.deal(left, this.members, area);
+    const wanted = dealt ?? (issuer && issuer.backlog.waitMs <= issuerPatienceMs ? issuer : undefined);
+    const taken = wanted && left.includes(wanted) ? wanted : this.dealer.deal(left, this.members, area);
     if (taken) taken.unpinged++;
     return taken;
   }

@@ -23,7 +23,7 @@ interface Table {
     asks: Record<string, number>;
     submit_ms?: Record<string, number>;
     issuer?: number;
-    coordinators: { rtt_ms: number; backlog_ms?: number; load?: number; open?: number; down?: boolean; full?: boolean; share: [number, number] }[];
+    coordinators: { rtt_ms: number; backlog_ms?: number; load?: number; open?: number; down?: boolean; full?: boolean; joins?: number; share: [number, number] }[];
     homes?: Record<string, [number, number]>;
     least_together?: number;
   }[];
@@ -47,9 +47,14 @@ for (const { name, asks, submit_ms = {}, issuer = 0, coordinators, homes = {}, l
     const regions = Object.keys(asks).sort().flatMap((region) => Array<string>(asks[region] ?? 0).fill(region));
     const regionOf = (i: number) => regions[(37 * i) % regions.length] ?? "";
     for (let i = 0; i < 2000; i++) pool.dealer.noteSubmission(hashOf(regionOf(i)), submit_ms[regionOf(i)] ?? 0);
-    const taken = Array.from({ length: calls }, (_, i) =>
-      pool.take({ area: regionOf(i) ? hashOf(regionOf(i)) : undefined, issuer: pool.members[issuer - 1] }, [], false),
-    );
+    const taken = Array.from({ length: calls }, (_, i) => {
+      for (const [n, c] of pool.members.entries()) {
+        const { joins = 0 } = coordinators[n] ?? {};
+        if (i < joins) c.fail();
+        else if (joins > 0) c.down = false;
+      }
+      return pool.take({ area: regionOf(i) ? hashOf(regionOf(i)) : undefined, issuer: pool.members[issuer - 1] }, [], false);
+    });
     const counts = (region?: string) => pool.members.map((c) => taken.filter((to, i) => to === c && (region ?? regionOf(i)) === regionOf(i)).length);
     for (const [i, count] of counts().entries()) {
       const [least = 1, most = 0] = coordinators[i]?.share ?? [];

@@ -41,6 +41,8 @@ final class Coordinator {
   int open;
   /** The recent calls that it was dealt. */
   double dealt;
+  /** It has not been down since that was set. */
+  boolean counted;
   /** What it last said of its cores. */
   double load;
   final Backlog backlog = new Backlog();
@@ -99,6 +101,7 @@ final class Coordinator {
 
   void avoidUntil(double until) {
     down = true;
+    counted = false;
     downUntil = Math.max(downUntil, until);
   }
 

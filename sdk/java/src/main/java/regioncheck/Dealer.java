@@ -24,8 +24,9 @@ final class Dealer {
   /** Until this load, the checks of slow areas stay near. A check takes so many times as much longer as its submission does. */
   private static final double HARD_LOAD = 0.85;
   private static final int SLOW_TRIPS = 3;
-  /** A coordinator with this wait is due half as many calls as one with none. */
-  private static final int HALF_SHARE_WAIT_MS = 40;
+  /** A full coordinator is due half as many calls as an idle one, and so is one with this queue. None is due less than this share. */
+  private static final int HALF_SHARE_QUEUE_MS = 20;
+  private static final double LEAST_DUE = 0.1;
   /** None is dealt over so many times what it is due, of about so many recent calls for each coordinator. */
   private static final double MOST_SHARE = 1.25;
   private static final int DEALT_WINDOW = 128;
@@ -79,7 +80,8 @@ final class Dealer {
   }
 
   private static double due(Coordinator c) {
-    return 1 / (1 + waitMs(c, 0) / HALF_SHARE_WAIT_MS);
+    double queue = c.backlog.waitMs / HALF_SHARE_QUEUE_MS;
+    return Math.max(1 / (1 + Math.max(c.load - EASY_LOAD, 0) / (1 - EASY_LOAD) + queue * queue), LEAST_DUE);
   }
 
   /** Keeps those that are good, unless none is. */
@@ -105,10 +107,12 @@ final class Dealer {
   Coordinator deal(List<Coordinator> from, List<Coordinator> all, int area, double now) {
     keepNearest(from, area, now);
     int key = area == 0 ? ThreadLocalRandom.current().nextInt() : area;
-    double calls = 1;
+    double mean = from.stream().filter(c -> c.counted).mapToDouble(c -> c.dealt).average().orElse(0);
+    double calls = 1 + mean * from.size();
     double dues = 0;
     for (Coordinator c : from) {
-      calls += c.dealt;
+      c.dealt = c.counted ? c.dealt : mean; // One that is new or back must not get every call until it has caught up.
+      c.counted = true;
       dues += due(c);
     }
     Coordinator first = null;

@@ -19,6 +19,8 @@ final class Pool {
   private static final int IN_USE_MS = 5000;
   /** One that shed a call shares its work with farther ones for this long. */
   private static final int FULL_MS = 500;
+  /** A submission keeps to its issuer unless the queue there is longer than this. */
+  private static final int ISSUER_PATIENCE_MS = 50;
   /** One that owes an answer is quiet after this and two round trips with no word, or after the second if it is new. */
   private static final int LEAST_QUIET_MS = 60;
   private static final int FIRST_QUIET_MS = 500;
@@ -70,7 +72,8 @@ final class Pool {
     if (left.isEmpty()) {
       return null;
     }
-    return left.contains(wish.issuer()) ? wish.issuer() : dealer.deal(left, members, wish.area(), now);
+    boolean keeps = left.contains(wish.issuer()) && wish.issuer().backlog.waitMs <= ISSUER_PATIENCE_MS;
+    return keeps ? wish.issuer() : dealer.deal(left, members, wish.area(), now);
   }
 
   /** Notes a call that is being sent. The pool fails it with {@link Silence} if it should go to another. */

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.TestFactory;
 class SpreadTableTest {
   private static final int CALLS = 6000;
 
-  private record Spec(double rttMs, double backlogMs, double load, int open, boolean down, boolean full, double[] share) {}
+  private record Spec(double rttMs, double backlogMs, double load, int open, boolean down, boolean full, int joins, double[] share) {}
 
   private record Deal(String name, TreeMap<String, Integer> asks, Map<String, Double> submitMs, int issuer, List<Spec> coordinators,
       Map<String, double[]> homes, double leastTogether) {}
@@ -64,6 +64,14 @@ class SpreadTableTest {
     }
     Map<String, int[]> got = new HashMap<>();
     for (int i = 0; i < CALLS; i++) {
+      for (int n = 0; n < pool.size(); n++) {
+        int joins = deal.coordinators().get(n).joins();
+        if (i < joins) {
+          pool.members.get(n).avoidUntil(0);
+        } else if (joins > 0) {
+          pool.members.get(n).down = false;
+        }
+      }
       String region = regions.get(37 * i % regions.size());
       Dealer.Wish wish = new Dealer.Wish(region.isEmpty() ? 0 : Dealer.hashOf(region), deal.issuer() == 0 ? null : pool.members.get(deal.issuer() - 1));
       got.computeIfAbsent(region, unseen -> new int[pool.size()])[pool.members.indexOf(pool.choose(wish, List.of(), false, 0))]++;
