@@ -121,8 +121,7 @@ The exit code is 3 if no rate held, or if --max-rate was given and did not.`,
 		if err := checkPlan(plan); err != nil {
 			return err
 		}
-		say := progress(cmd)
-		report, err := checker.Ramp(cmd.Context(), plan, func(s probe.Step) { say("%s", describeStep(s)) })
+		report, err := checker.Ramp(cmd.Context(), plan, func(s probe.Step) { fmt.Fprintln(cmd.ErrOrStderr(), describeStep(s)) })
 		if err != nil && len(report.Steps) == 0 {
 			return err
 		}
