@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -82,27 +83,27 @@ func (s *service) fail(with Ending) {
 	s.fault = with
 }
 
-var plan = Plan{Rate: 100, Growth: 1.2, MaxRate: 1000, Step: 2 * time.Second, P99: 100 * time.Millisecond, MissedPerMillion: 100}
+var plan = Plan{Rate: 500, Growth: 1.5, MaxRate: 5000, Step: 2 * time.Second, P99: 100 * time.Millisecond, MissedPerMillion: 100}
 
 func TestARampFindsTheCapacityAndWhatIsFull(t *testing.T) {
 	for queued, full := range map[Phase]string{Ask: "coordinators", Measure: "verifiers", Submit: "ledger"} {
 		synctest.Test(t, func(t *testing.T) {
-			s := &service{queued: queued, capacity: 180}
+			s := &service{queued: queued, capacity: 1400}
 			report, err := s.checker().Ramp(t.Context(), plan, func(Step) {})
 			require.NoError(t, err)
-			require.InDelta(t, 173, report.Held, 0)
+			require.InDelta(t, 1125, report.Held, 0)
 			require.Contains(t, report.Full, full)
-			require.Equal(t, 200, report.Steps[0].Confirmed)
+			require.Equal(t, 1000, report.Steps[0].Confirmed)
 			require.InDelta(t, 15, report.Steps[0].P50Ms, 1)
 			last := report.Steps[len(report.Steps)-1]
-			require.Less(t, last.Checks, int(last.Rate), "it gives way within a second")
+			require.Less(t, last.Checks, 2*int(last.Rate), "it gives way before the step's end")
 		})
 	}
 }
 
 func TestARampGivesWayAtTheFirstRefusalWhateverItsLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, lenient := &service{queued: Submit, capacity: 180, refusesAfter: 50 * time.Millisecond}, plan
+		s, lenient := &service{queued: Submit, capacity: 1400, refusesAfter: 50 * time.Millisecond}, plan
 		lenient.MissedPerMillion = 1e6
 		report, err := s.checker().Ramp(t.Context(), lenient, func(Step) {})
 		require.NoError(t, err)
@@ -114,13 +115,13 @@ func TestARampGivesWayAtTheFirstRefusalWhateverItsLimits(t *testing.T) {
 func TestARampWithAStartKeepsToItsTimetable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, timed := new(service), plan
-		timed.StartAt, timed.MaxRate = time.Now().Add(time.Minute), 110
+		timed.StartAt, timed.MaxRate = time.Now().Add(time.Minute), 550
 		report, err := s.checker().Ramp(t.Context(), timed, func(Step) {})
 		require.NoError(t, err)
-		require.InDelta(t, 110, report.Held, 0)
+		require.InDelta(t, 550, report.Held, 0)
 		require.Empty(t, report.Full)
-		require.WithinDuration(t, timed.StartAt, s.asks[warmUpChecks], 10*time.Millisecond)
-		require.WithinDuration(t, timed.StartAt.Add(plan.Step+giveUpAfter), s.asks[warmUpChecks+200], 10*time.Millisecond)
+		require.WithinDuration(t, timed.StartAt, s.asks[warmUpChecks], 50*time.Millisecond)
+		require.WithinDuration(t, timed.StartAt.Add(plan.Step+giveUpAfter), s.asks[warmUpChecks+1000], 50*time.Millisecond)
 
 		_, err = s.checker().Ramp(t.Context(), timed, func(Step) {})
 		require.ErrorContains(t, err, "has passed")
@@ -149,4 +150,19 @@ func TestAProberCountsEveryCheckOfAnOutageAsMissed(t *testing.T) {
 			require.InDelta(t, 60, counts[OK], 2, fault)
 		})
 	}
+}
+
+func TestAStepsChecksComeAsACrowdsDo(t *testing.T) {
+	const count = 100_000
+	var last time.Duration
+	var long int
+	for at := range atRandom(count, count*time.Millisecond) {
+		require.GreaterOrEqual(t, at, last)
+		if at-last > time.Millisecond {
+			long++
+		}
+		last = at
+	}
+	require.InDelta(t, count/math.E, long, count/50, "the gaps are exponential")
+	require.LessOrEqual(t, last, count*time.Millisecond)
 }

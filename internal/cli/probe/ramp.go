@@ -79,7 +79,7 @@ func (c *Checker) runStep(ctx context.Context, plan Plan, from time.Time, rate f
 	count := int(math.Ceil(rate * plan.Step.Seconds()))
 	t := tally{plan: plan, planned: count}
 	var mu sync.Mutex
-	c.offer(ctx, stop, from, rate, count, func(r result) {
+	c.offer(ctx, stop, from, atRandom(count, plan.Step), func(r result) {
 		mu.Lock()
 		defer mu.Unlock()
 		if t.add(r); t.failed() {

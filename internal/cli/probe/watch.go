@@ -3,7 +3,6 @@ package probe
 import (
 	"context"
 	"log/slog"
-	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,7 +37,7 @@ func (c *Checker) Watch(ctx context.Context, perSecond float64, registerer prome
 		}
 	}
 	complain := rate.Sometimes{Interval: logEvery}
-	c.offer(ctx, ctx, time.Now(), perSecond, math.MaxInt, func(r result) {
+	c.offer(ctx, ctx, time.Now(), steadily(perSecond), func(r result) {
 		checks.WithLabelValues(r.region, string(r.ending)).Inc()
 		if r.ending != OK {
 			complain.Do(func() {
