@@ -29,6 +29,9 @@ import (
 // expectedTrip paces an exchange's repeats.
 const expectedTrip = 100 * time.Millisecond
 
+// lookupLife bounds how long a change of a name's records goes unnoticed, while its old addresses work.
+const lookupLife = 30 * time.Second
+
 // lookupSuffix ends the name of the route that stands for looking up a transport's host.
 const lookupSuffix = "/dns"
 
@@ -41,6 +44,8 @@ type subject struct {
 	pass  func(id wire.ChallengeID, key sig.PublicKey, priority bool, needed, life time.Duration) []byte
 	// passed has the outcomes of its last test, unless there is reason to distrust them.
 	passed []outcome
+	// lookups has them whatever the doubts, which a busy verifier always meets.
+	lookups []outcome
 	// unused is the roster's Unused, outside a sweep.
 	unused bool
 }
@@ -71,11 +76,8 @@ func (t *tester) tryTransport(ctx context.Context, s subject, by *transport, lis
 	ip, err := netip.ParseAddr(host)
 	ips := []netip.Addr{ip}
 	if err != nil {
-		lookup = []outcome{{RouteProblem: api.RouteProblem{Route: by.name + lookupSuffix}}}
-		if ips, err = t.lookUp(ctx, "ip", host); err != nil {
-			lookup[0].Cause, lookup[0].Detail = api.RouteNoAddress, err.Error()
-			return lookup
-		}
+		lookup = []outcome{t.resolve(ctx, s, by.name+lookupSuffix, host)}
+		ips = lookup[0].found
 	}
 	var ends []*endpoint
 	for _, ip := range ips {
@@ -87,6 +89,21 @@ func (t *tester) tryTransport(ctx context.Context, s subject, by *transport, lis
 	outcomes := make([]outcome, len(ends))
 	parallel.AtMost(len(ends), ends, func(i int, end **endpoint) { outcomes[i] = t.try(ctx, s, by, *end) })
 	return append(lookup, outcomes...)
+}
+
+// resolve looks a host up, unless the subject has just passed a test at the addresses that were found for it.
+func (t *tester) resolve(ctx context.Context, s subject, route, host string) outcome {
+	o := outcome{RouteProblem: api.RouteProblem{Route: route}, listed: host}
+	if i := slices.IndexFunc(s.lookups, func(earlier outcome) bool { return o.restsOn(earlier, false) }); i >= 0 {
+		return s.lookups[i]
+	}
+	found, err := t.lookUp(ctx, "ip", host)
+	if err != nil {
+		o.Cause, o.Detail = api.RouteNoAddress, err.Error()
+		return o
+	}
+	o.found, o.holdsUntil = found, time.Now().Add(lookupLife/2+mathrand.N(lookupLife/2))
+	return o
 }
 
 func (t *tester) try(ctx context.Context, s subject, by *transport, end *endpoint) outcome {

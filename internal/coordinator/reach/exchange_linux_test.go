@@ -8,6 +8,8 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"net"
+	"net/netip"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -89,6 +91,37 @@ func TestAPingStandsInForAnExchangeUntilTheCertificateExpires(t *testing.T) {
 	for _, o := range v.tryAll(t.Context(), v.subject) {
 		assert.Equal(t, api.RouteNoReply, o.Cause, o.Route)
 	}
+}
+
+func TestANameIsNotLookedUpForEveryTest(t *testing.T) {
+	v := start(t, time.Now().Add(time.Hour))
+	v.entry.UDP, v.entry.WebSocket = strings.Replace(v.entry.UDP, "127.0.0.1", "v.test", 1), ""
+	var lookups int
+	v.lookUp = func(context.Context, string, string) ([]netip.Addr, error) {
+		lookups++
+		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
+	}
+	scheduled := &Verifier{}
+	scheduled.subject = v.subject
+	tryInDoubt := func(failures int) {
+		scheduled.doubted.Store(true)
+		s, _ := scheduled.begin(time.Now())
+		scheduled.finish(test{outcomes: v.tryAll(t.Context(), s)}, failures)
+	}
+	for range 3 {
+		tryInDoubt(0)
+	}
+	require.Len(t, scheduled.passed.outcomes, 2)
+	require.Equal(t, 1, lookups)
+
+	scheduled.passed.outcomes[0].holdsUntil = time.Now()
+	tryInDoubt(0)
+	require.Equal(t, 2, lookups)
+	v.entry.UDP = strings.Replace(v.entry.UDP, "v.test", "moved.test", 1)
+	tryInDoubt(1)
+	require.Equal(t, 3, lookups)
+	tryInDoubt(0)
+	require.Equal(t, 4, lookups, "a failure may mean that the name has moved")
 }
 
 // BenchmarkOneTest gives the CPU time of a test of both routes, at the coordinator and the verifier together.

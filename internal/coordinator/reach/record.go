@@ -30,6 +30,8 @@ type outcome struct {
 	to         netip.AddrPort
 	// holdsUntil is set by an exchange that worked. Until then a ping is test enough.
 	holdsUntil time.Time
+	// found has the addresses of a look-up, which holds until then too.
+	found []netip.Addr
 }
 
 // A finding is what the tests say of one verifier.

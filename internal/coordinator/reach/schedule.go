@@ -98,6 +98,7 @@ func (v *Verifier) begin(now time.Time) (subject, test) {
 	v.began, v.testing = now, true
 	doubted, urged := v.doubted.Swap(false), v.urged.Swap(false)
 	v.asked = doubted || urged || v.spareDoubtIsDue(now)
+	v.subject.lookups = v.passed.outcomes
 	if v.asked {
 		v.heeded = now
 		v.doubtedAsSpare.Store(false)
