@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/base/confine"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/identity"
@@ -26,6 +27,9 @@ func nodeCommand(role identity.Role, config *node.Config, command *cobra.Command
 	command.Use, command.Args = string(role)+" --credentials DIR", cobra.NoArgs
 	command.Long += "\n\nIt logs JSON to standard error. SIGTERM or Ctrl-C stops it gracefully."
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
+		if code, ran := confine.RunAsInit(); ran {
+			return &exitError{code: code}
+		}
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gcPercent[role])
 		}

@@ -48,7 +48,7 @@ func runCells(ctx context.Context, config Config) error {
 	}
 
 	// The host borrows an identity only to show a certificate on --listen-ops.
-	host := &node{Config: config, id: s.nodes[0].id, metrics: s.metrics}
+	host := &node{Config: config, id: s.nodes[0].id, room: s.nodes[0].room, metrics: s.metrics}
 	host.part.Store(&part{ready: func() error { return s.ready(ctx) }})
 	stopOps, err := host.serveOps(ctx)
 	if err != nil {

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,9 +61,6 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	secure, err := n.publicTLS()
 	if err != nil {
 		return err
-	}
-	if n.OwnsProcess && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(heapLimit)
 	}
 	state := n.keeper.state.Load()
 	client := n.keeper.newLedgerClient()
@@ -135,7 +130,8 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer func() { _ = supervisor.listener.Close() }()
 	router := supervisor.routes(ctx)
 	defer background(ctx, supervisor.run)()
-	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), n.id.CheckingPeers(hangingUp(ctx, router)))
+	limit := newConnectionLimit(n.room.connections(), n.room.streams())
+	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), limit, n.id.CheckingPeers(hangingUp(ctx, router)))
 	if err != nil {
 		return err
 	}

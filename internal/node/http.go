@@ -6,22 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/coordinator/web"
 )
 
 const (
-	// maxConnections bounds a server's memory. Beyond it, the address with the most loses its idlest.
+	// maxConnections bounds a server's memory.
 	maxConnections = 16384
 	// These bound one HTTP/2 connection's frames and open requests.
 	maxFrameBytes, maxRequests = 16 << 10, 250
@@ -46,7 +43,7 @@ var http2 = &http.HTTP2Config{
 }
 
 // serveHTTP serves handler on addr until the server is closed. A nil secure means plain text.
-func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, handler http.Handler) (*http.Server, error) {
+func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, limit *connectionLimit, handler http.Handler) (*http.Server, error) {
 	listener, err := sockets.Default.Listen(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
@@ -55,8 +52,8 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, h
 		listener, secure = inTurns(listener, secure, max(1, runtime.GOMAXPROCS(0)/2))
 	}
 	server := &http.Server{
-		ConnContext: web.ConnContext, HTTP2: http2,
-		Handler: handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limitConnections(maxConnections),
+		ConnContext: withConn, HTTP2: http2,
+		Handler: limit.endingStreams(handler), TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limit.note,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(&sparing{Handler: n.Log.Handler(), limit: rate.NewLimiter(1, 10)}, slog.LevelWarn),
 	}
@@ -72,33 +69,6 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, h
 		}
 	}()
 	return server, nil
-}
-
-// limitConnections returns a server's ConnState.
-func limitConnections(most int64) func(net.Conn, http.ConnState) {
-	pool := fair.NewPool(most)
-	var holdings sync.Map // by connection
-	return func(conn net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			raw := conn
-			if secure, ok := conn.(*tls.Conn); ok {
-				raw = secure.NetConn() // A TLS goodbye would wait for a stalled peer.
-			}
-			holding := pool.Hold(web.Source(conn.RemoteAddr().String()), func() { _ = raw.Close() })
-			if holdings.Store(conn, holding); !holding.Grow(1) {
-				_ = raw.Close()
-			}
-		case http.StateClosed, http.StateHijacked:
-			if holding, ok := holdings.LoadAndDelete(conn); ok {
-				holding.(*fair.Holding).Release()
-			}
-		default:
-			if holding, ok := holdings.Load(conn); ok {
-				holding.(*fair.Holding).Touch()
-			}
-		}
-	}
 }
 
 // sparing drops log lines over a rate. Anyone can cause one with a failed handshake.

@@ -33,7 +33,7 @@ func (c *fakeConn) Close() error {
 }
 
 func TestTheAddressWithTheMostConnectionsLosesItsIdlest(t *testing.T) {
-	note := limitConnections(4)
+	note := newConnectionLimit(4, 1).note
 	open := func(from string) *fakeConn {
 		conn := &fakeConn{from: from}
 		note(conn, http.StateNew)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"regioncheck/internal/base/confine"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger/pack"
@@ -67,6 +68,7 @@ type Config struct {
 
 type node struct {
 	Config
+	room    room
 	id      *identity.Identity
 	keeper  *keeper
 	metrics *prometheus.Registry
@@ -94,6 +96,11 @@ var (
 
 // Run runs a node until ctx ends, and then stops it gracefully.
 func Run(ctx context.Context, config Config) error {
+	if config.OwnsProcess {
+		if err := room(confine.Room()).fit(config.Role); err != nil {
+			return err
+		}
+	}
 	if len(config.OtherCells) > 0 {
 		return runCells(ctx, config)
 	}
@@ -116,7 +123,7 @@ func load(config Config) (*node, error) {
 	id.SourceIP = config.SourceIP
 	config.Log = cmp.Or(config.Log, slog.Default()).With("node", id.Name)
 	config.Listen = cmp.Or(config.Listen, listenAddress(state.Spec.Address))
-	n := &node{Config: config, id: id, keeper: newKeeper(config.Credentials, id, state, config.Log)}
+	n := &node{Config: config, id: id, room: room(confine.Room()), keeper: newKeeper(config.Credentials, id, state, config.Log)}
 	n.keeper.start = n.noteStart()
 	n.part.Store(&part{ready: func() error { return errStarting }})
 	return n, nil

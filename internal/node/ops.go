@@ -82,7 +82,7 @@ func (n *node) serveOps(ctx context.Context) (stop func(), err error) {
 	} else {
 		secure = n.id.PublicTLS()
 	}
-	server, err := n.serveHTTP(ctx, n.ListenOps, secure, mux)
+	server, err := n.serveHTTP(ctx, n.ListenOps, secure, newConnectionLimit(n.room.opsConnections(), 0), mux)
 	if err != nil {
 		return nil, fmt.Errorf("serve metrics and health: %w", err)
 	}

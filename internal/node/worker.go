@@ -83,7 +83,7 @@ func RunWorker(from io.Reader, to io.Writer, log *slog.Logger) error {
 	if err := errors.Join(confine.Memory(workerMemory), confine.Yield()); err != nil {
 		log.Warn("the kernel does not confine the worker, so its work may slow checks", "error", err)
 	}
-	debug.SetMemoryLimit(workerHeap)
+	debug.SetMemoryLimit(room(confine.Room()).workerHeap())
 	defer buffers.Ballast()()
 	runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/2))
 	inherited := os.NewFile(3, "listener")

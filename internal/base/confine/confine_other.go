@@ -18,3 +18,9 @@ func Yield() error { return nil }
 
 // RunTied only runs the child here.
 func RunTied(child *exec.Cmd) error { return child.Run() }
+
+// Room knows of no limits here.
+func Room() Limits { return unlimited }
+
+// RunAsInit does nothing.
+func RunAsInit() (exitCode int, ran bool) { return 0, false }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -73,8 +74,18 @@ func (k *keyCommand) Retrieve() (credentials.Value, error) {
 	return credentials.Value{AccessKeyID: key.ID, SecretAccessKey: key.Secret, SessionToken: key.Token, SignerType: credentials.SignatureV4}, nil
 }
 
+// commandLine does without a shell that is missing, as in the container image, if the text is only a program and plain words.
+func commandLine(text, sh string) []string {
+	words := strings.Fields(text)
+	if _, err := os.Stat(sh); err != nil && len(words) > 0 && !strings.ContainsAny(text, "|&;<>()$`\\\"'*?[#~\n") {
+		return words
+	}
+	return []string{sh, "-c", text}
+}
+
 func shell(ctx context.Context, text string) *exec.Cmd {
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", text)
+	words := commandLine(text, "/bin/sh")
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Stderr, command.WaitDelay = os.Stderr, time.Second
 	cancelWithChildren(command)
 	return command

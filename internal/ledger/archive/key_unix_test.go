@@ -31,3 +31,10 @@ func TestAKeyCommandThatIsGivenUpLeavesNoHelper(t *testing.T) {
 	_, err = io.ReadAll(output)
 	require.NoError(t, err, "the helper still holds the pipe")
 }
+
+func TestAPlainKeyCommandNeedsNoShell(t *testing.T) {
+	const missing = "/no/such/sh"
+	require.Equal(t, []string{"/bin/helper", "--profile=a"}, commandLine("/bin/helper  --profile=a", missing))
+	require.Equal(t, missing, commandLine("helper 'two words'", missing)[0], "it must fail, and not run with other words")
+	require.Equal(t, "/bin/sh", commandLine("PROFILE=a helper", "/bin/sh")[0])
+}
