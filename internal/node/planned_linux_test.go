@@ -25,3 +25,19 @@ func TestVerifiersThatHaveNeverRunAreNoMissingWitnesses(t *testing.T) {
 		c.confirm()
 	})
 }
+
+func TestTwoVotersDoNotWaitForAReplacementThatHasNeverRun(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 3, 1, 5)
+		c.confirm()
+		c.stop("l1")
+		c.await("replica", "remove", "l1")
+		c.must("join", c.Credentials("l4"), "--token-file", c.file(c.must("replica", "add", "l4", "--address", c.host()+":17400")))
+		time.Sleep(5 * time.Second)
+		c.stop("l2")
+		c.stop("l3")
+		c.run("l2")
+		c.run("l3")
+		c.confirm()
+	})
+}

@@ -35,7 +35,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn,
 		Spare:  func() bool { return n.keeper.state.Load().Spec.Spare },
 		Erases: removal.ErasesAServer, OnlyRevokes: catalog.OnlyRevokes,
-		Revokes: enrol.Revokes, Revoked: enrol.RevokedIn, BackupKey: enrol.BackupKeyIn,
+		Revokes: enrol.Revokes, Revoked: enrol.RevokedIn, BackupKey: enrol.BackupKeyIn, NeverRan: enrol.NeverStartedIn,
 	})
 	if err != nil {
 		return err

@@ -96,6 +96,8 @@ type Config struct {
 	Congested func(peer string) bool
 	// Enrolled, if set, names the coordinators in the applied catalog.
 	Enrolled func() ([]string, error)
+	// NeverRan, if set, reports whether the applied catalog has no start of the named replica.
+	NeverRan func(name string) bool
 	// Spare, if set, reports whether this replica is enrolled as a spare.
 	Spare func() bool
 	// Suspending, if set, reports whether the log's cluster version lets a leader suspend voters.

@@ -149,7 +149,7 @@ func (n *Node) awaited(counts func(standing) bool) []string {
 	if n.recovery.nonce == 0 {
 		return nil
 	}
-	excused := n.excused()
+	excused := slices.Concat(n.excused(), n.unstarted())
 	return slices.DeleteFunc(n.logHolders(), func(name string) bool {
 		a, answered := n.recovery.answers[name]
 		return answered && counts(a) || name == n.cfg.Name || slices.Contains(excused, name)

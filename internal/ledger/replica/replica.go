@@ -71,6 +71,8 @@ type Config struct {
 	Window uint64
 	// Archive, if set, takes the packs off the disk.
 	Archive pack.Archive
+	// NeverRan, if set, reports whether the catalog shows that the named node has yet to start.
+	NeverRan func(scan Scan, name string) bool
 	// BackupKey, if set, finds the public key in the catalog to which the leader encrypts a backup in the archive.
 	BackupKey func(Scan) ([]byte, error)
 
