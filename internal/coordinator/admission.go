@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/cpu"
+	"regioncheck/internal/base/meter"
 	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/roster"
@@ -17,6 +21,25 @@ var refusalDetails = map[admit.Cause]string{
 	admit.Stalled:         "this coordinator has stalled, or waits for the ledger",
 	admit.LedgerBusy:      "the ledger is full",
 	admit.VerifiersBusy:   "the verifiers around this region are full",
+}
+
+// checkCost is the work of a whole check, in asks: its ask, and its submission's four stages.
+const checkCost = 1 + opening + judging + 1 + 1
+
+func (c *Coordinator) newAdmission() *admit.Controller {
+	began, busy := time.Now(), new(cpu.Gauge)
+	return admit.New(admit.Config{
+		Now: func() time.Duration { return time.Since(began) },
+		Cores: func() meter.Reading {
+			r := c.queue.Reading()
+			r.Busy = busy.Read()
+			return r
+		},
+		CheckCost:  checkCost,
+		Ledger:     c.Ledger.Load,
+		Leader:     c.Ledger,
+		RepeatRate: float64(repeatRate()),
+	})
 }
 
 // place takes room on the verifiers that the prover will call.

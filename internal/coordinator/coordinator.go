@@ -96,14 +96,7 @@ func New(q *queue.Queue, config Config) *Coordinator {
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, fair.NewTurns(intricateLimits()), semaphore.NewWeighted(maxLookups)
 	c.owedLookups = semaphore.NewWeighted(maxOwedLookups)
 	c.planning = newPlanning()
-	began := time.Now()
-	c.admission = admit.New(admit.Config{
-		Now:        func() time.Duration { return time.Since(began) },
-		Cores:      func() meter.Reading { return c.queue.Reading() },
-		Ledger:     c.Ledger.Load,
-		Leader:     c.Ledger,
-		RepeatRate: float64(repeatRate()),
-	})
+	c.admission = c.newAdmission()
 	c.metrics = newMetrics(config.Metrics, c.admission)
 	return c
 }
