@@ -1,7 +1,9 @@
 package admit
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +134,44 @@ func TestAStarvedHostIsNotFull(t *testing.T) {
 	}
 	s.run()
 	assert.Equal(t, 1.0, s.flows[0].goodShare(0, 10))
+}
+
+// starved has a host take about 30% of a machine's time, in stalls of up to 250 ms. It returns the share that is left.
+func starved(seed uint64, seconds int) (stalls []span, left float64) {
+	random, end := rand.New(rand.NewPCG(seed, *otherSeed)), time.Duration(seconds)*time.Second
+	left = 1
+	for at := time.Duration(0); at < end; at += time.Duration(random.ExpFloat64()*120) * ms {
+		stall := span{at, min(time.Duration(random.ExpFloat64()*50)*ms, 250*ms)}
+		stalls, at, left = append(stalls, stall), at+stall.length, left-stall.length.Seconds()/end.Seconds()
+	}
+	return stalls, left
+}
+
+func TestALedgerOnAStarvedHostServesAllThatItCan(t *testing.T) {
+	const peak = 10000
+	for seed := range uint64(6) {
+		for _, fits := range []float64{1.25, 1.1, 0.6} {
+			t.Run(fmt.Sprint(seed, "-", fits), func(t *testing.T) {
+				t.Parallel()
+				stalls, left := starved(seed, 16)
+				s := sim{seed: seed, link: fits * peak / left, stalls: stalls, distance: 24 * ms, coordinators: 6, patient: true}
+				large, small := s.beside([][2]float64{{0, 0.45 * peak}, {4, 0.45 * peak}, {6, peak - 100}, {16, peak - 100}})
+				could := 0.0
+				for at := 7 * time.Second; at < 16*time.Second; at += ms {
+					if !slices.ContainsFunc(stalls, func(p span) bool { return p.has(at) }) {
+						could += s.link * ms.Seconds()
+					}
+				}
+				served := (sum(large.verdicts, 7, 16) + sum(small.verdicts, 7, 16)) / could
+				t.Logf("ROW fits %.2f admitted %.4f, served %.2f of the capacity, p99 %v, longest wait %v", fits, large.admittedShare(0, 16), served, large.p99(0, 16), large.longest())
+				if assert.Less(t, large.longest(), 1500*ms); fits > 1 {
+					assert.Equal(t, 1.0, large.admittedShare(0, 16))
+				} else {
+					assert.Greater(t, served, 0.95)
+				}
+			})
+		}
+	}
 }
 
 func TestARouteThatGrowsDuringARushCostsLittle(t *testing.T) {

@@ -265,6 +265,8 @@ type sim struct {
 	hold        time.Duration // between measuring and submitting
 	// The ledger serves nothing in a pause, and what it had is sent again after it.
 	pauses, coreStalls []span
+	// In a stall the leader has no core. It loses nothing, and stays the leader.
+	stalls []span
 	// If there is a takeover, half of the coordinators get all the load during it, and the others all the rest of the time.
 	takeover span
 	// coldTrips is how many round trips the link then takes to reach its rate, as new TCP connections do.
@@ -410,6 +412,9 @@ func (s *sim) work() {
 			s.bank = credit.NewBank(credit.Ledger) // of the next leader
 		}
 		s.queued, s.pausedAt = s.queued[:0], s.now
+		return
+	}
+	if s.during(s.stalls) {
 		return
 	}
 	if s.narrowed > 0 && s.now == 4*time.Second {
