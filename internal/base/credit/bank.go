@@ -17,16 +17,14 @@ type Kind struct {
 	// A budget holds the queue at Short, and a rush is limited from there. Any other load is limited once a queue of Long has
 	// stood for patience, or is growing past longest.
 	Short, Long, longest, patience time.Duration
-	// An uneven service gets a queue that is longer by up to mostSlack.
-	mostSlack time.Duration
 	// leastAsks is how many asks a piece of served work stands for at least.
 	leastAsks float64
 }
 
 // The kinds of resource.
 var (
-	Cores  = Kind{25 * ms, 20 * ms, 50 * ms, 300 * ms, time.Second, 100 * ms, 0}
-	Ledger = Kind{50 * ms, 60 * ms, 400 * ms, 900 * ms, 1800 * ms, 450 * ms, 1}
+	Cores  = Kind{25 * ms, 20 * ms, 50 * ms, 300 * ms, time.Second, 0}
+	Ledger = Kind{50 * ms, 60 * ms, 400 * ms, 900 * ms, 1800 * ms, 1}
 )
 
 const (
@@ -50,8 +48,6 @@ const (
 	followedTo = 0.75
 	// Under a standing queue nothing shows that a floor is too high, so it fades towards the least wait in about floorLife.
 	floorLife = 20 * time.Second
-	// A service that is so uneven gets all the slack.
-	veryUneven = 0.1
 	// The usual wait follows a rise so many times slower than time passes.
 	usualSlowness = 50
 )
@@ -168,7 +164,7 @@ func (b *Bank) lift(now, elapsed time.Duration, full bool) {
 		b.limited, b.capacity = false, max(b.capacity, b.burst.capacity)
 	}
 	// A load just over the capacity would take seconds to build a queue that is limited again.
-	marginal := b.queue > b.aim()/2 && b.all.Demand > b.asks(b.capacity)/rush
+	marginal := b.queue > b.Short/2 && b.all.Demand > b.asks(b.capacity)/rush
 	if b.fitted += elapsed; full || marginal || b.all.Demand > b.budget {
 		b.fitted = max(min(b.fitted-elapsed*5/4, liftAfter/2), 0) // Noise in the demand does not start it over.
 	}
@@ -210,15 +206,6 @@ func (b *Bank) together() (all Claim) {
 	return all
 }
 
-// aim is the queue that a budget holds. A resource that stalls and then catches up, as on a starved host, needs a longer one.
-// It would otherwise idle after each stall, and its stalls in a leap would pass for a rush.
-func (b *Bank) aim() time.Duration {
-	if b.service.lumpy > 0 { // A longer queue would only lose more packets.
-		return b.Short
-	}
-	return b.Short + time.Duration(float64(b.mostSlack)*min(b.service.uneven/veryUneven, 1))
-}
-
 // pace is the rate at which a queue is served. Under a limit that is the capacity, which follows the service without the swings
 // that the budget itself makes.
 func (b *Bank) pace() float64 {
@@ -248,7 +235,7 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 		b.rises++
 	}
 	switch {
-	case b.queue <= max(b.Long, b.aim()):
+	case b.queue <= b.Long:
 		b.stood = max(b.stood-2*elapsed, 0)
 	case b.service.rate < rush*b.all.Arrived:
 		b.stood += min(elapsed, 2*b.Step)
@@ -259,7 +246,7 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 // carry. Any other load would have fitted a moment ago, so its queue may pass, for as long as no check would be late.
 func (b *Bank) full() bool {
 	all, carried := &b.all, rush*b.capacity+leastRush
-	rushed := all.Arrived > carried && all.Demand > carried*b.leastAsks && all.Wait-b.usual > b.aim()
+	rushed := all.Arrived > carried && all.Demand > carried*b.leastAsks && all.Wait-b.usual > b.Short
 	// On a long route a window that opens raises the wait too, for a few round trips.
 	grows := b.rises >= growingSteps+int(2*min(b.floor, b.usual)/b.Step)
 	// On a thin link answers come too far apart to show the growth.
@@ -285,7 +272,7 @@ func (b *Bank) watchCut(now, elapsed time.Duration) {
 		c.high, c.low, c.movedAt = wait, wait, now
 	case wait < c.low-notch:
 		c.low, c.movedAt, c.capacity = wait, now, b.capacity
-	case now-c.movedAt > b.delay()+wait-b.floor && b.queue > b.aim() && b.capacity < followedTo*c.capacity:
+	case now-c.movedAt > b.delay()+wait-b.floor && b.capacity < followedTo*c.capacity:
 		b.floor, b.queue, b.capacity = min(c.low, wait), 0, max(b.capacity, c.capacity)
 	}
 	if b.busy() && b.service.steps[0] > 0 {
@@ -297,9 +284,9 @@ func (b *Bank) watchCut(now, elapsed time.Duration) {
 // delay is the feedback delay: how long a change of the budget takes to show in the queue.
 func (b *Bank) delay() time.Duration { return b.all.Lag + b.floor + 3*b.Step }
 
-// steer returns the budget that brings the queue to its aim in two feedback delays. Faster would overshoot.
+// steer returns the budget that brings the queue to Short in two feedback delays. Faster would overshoot.
 func (b *Bank) steer() float64 {
-	work := b.pace() * (1 + float64(b.aim()-b.queue)/float64(2*b.delay()))
+	work := b.pace() * (1 + float64(b.Short-b.queue)/float64(2*b.delay()))
 	if b.queue < b.Short/4 {
 		work = max(work, rush*b.service.rate)
 	}

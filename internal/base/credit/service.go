@@ -1,17 +1,12 @@
 package credit
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// A rate of service is a mean of so many steps.
 	rateSteps = 4
 	// A link that drops packets answers in bursts, so for twice lumpySteps after that no rate counts above the mean of so many.
 	lumpySteps = 16
-	// The unevenness is a mean of about unevenFor, in which no step counts for more than mostUneven, so one pause adds little.
-	unevenFor, mostUneven = 3 * time.Second, 0.5
 	// A new high is so many times the last. A window is opening if the rate has come to openedBy times its low.
 	higherBy, openedBy = 1.1, 2
 )
@@ -21,8 +16,6 @@ type service struct {
 	steps [lumpySteps]float64 // the latest first
 	rate  float64
 	lumpy int // steps to come
-	// uneven is the share by which a step differs from the last, beyond what chance explains.
-	uneven float64
 	// Since it was last watched afresh the rate has been down to low, and then up to high, which was sinceHigh ago.
 	low, high float64
 	sinceHigh time.Duration
@@ -30,11 +23,6 @@ type service struct {
 
 // note takes the rate since the last note, so many steps ago. If many were missed, it may have served nothing in them.
 func (s *service) note(rate float64, elapsed time.Duration, steps int, overflowing bool) {
-	if around := max(s.mean(lumpySteps), rate, s.steps[0]); steps < rateSteps && around > 0 {
-		chance := 2 / math.Sqrt(around*elapsed.Seconds())
-		Smooth(&s.uneven, min(math.Abs(rate-s.steps[0])/around, mostUneven)-min(chance, mostUneven), elapsed, unevenFor)
-		s.uneven = max(s.uneven, 0)
-	}
 	for range min(max(steps, 1), lumpySteps) {
 		copy(s.steps[1:], s.steps[:])
 		s.steps[0] = rate
