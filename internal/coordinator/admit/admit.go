@@ -75,6 +75,7 @@ type Controller struct {
 	subjects  *subjects
 	repeats   repeats
 	out       *outstanding
+	ledger    *queued
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
 	lag       time.Duration // from an ask to its submission
@@ -88,7 +89,7 @@ func New(cfg Config) *Controller {
 	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
 		own: []*limiter{newLimiter(LedgerBusy, ledger, renewEvery), newLimiter(CoordinatorBusy, cores, renewEvery)},
-		out: out,
+		out: out, ledger: ledger,
 	}
 }
 
@@ -192,7 +193,12 @@ func (c *Controller) HasRoom(tenant string, verifier Verifier) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.verifiers[verifier]
-	return l == nil || l.Budget == 0 || !c.refusalOf(c.now(), tenant, []*limiter{l}, false).Refused()
+	if l == nil || l.Budget == 0 {
+		return true
+	}
+	now := c.now()
+	l.update(now, c.lag)
+	return l.refuses(now, l.account(tenant), false) == ""
 }
 
 func (c *Controller) limiterOf(verifier Verifier) *limiter {
@@ -240,10 +246,19 @@ func (c *Controller) refusalOf(now time.Duration, tenant string, limiters []*lim
 	for _, l := range limiters {
 		l.update(now, c.lag)
 		if cause := l.refuses(now, l.account(tenant), overdraw); cause != "" && !r.Refused() {
-			r = refuse(cause, 0)
+			r = refuse(c.blame(cause), 0)
 		}
 	}
 	return r
+}
+
+// blame gives a coordinator's own slowness its name, so that clients try another. Its saves wait longer too when it is short of
+// CPU, or its own route is full.
+func (c *Controller) blame(cause Cause) Cause {
+	if cause == LedgerBusy && (c.ledger.apart || c.own[1].held()) {
+		return CoordinatorBusy
+	}
+	return cause
 }
 
 // take takes room on all the limiters, or on none.

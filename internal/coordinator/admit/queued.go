@@ -41,6 +41,7 @@ type queued struct {
 	claim             credit.Claim
 	claimedAt         time.Duration
 	own               credit.Grant
+	apart             bool // It follows its own grant, since its work waits far longer than the others'.
 	silent, waryUntil time.Duration
 	piledUp           int     // work that has arrived since any was served
 	due               float64 // admitted asks a second whose work would be arriving now
@@ -81,7 +82,8 @@ func (q *queued) choose(now time.Duration) credit.Grant {
 	}
 	granted, fresh := q.leader.Grant()
 	stricter := q.own.Budget > 0 && (granted.Budget == 0 || q.own.Budget < granted.Budget)
-	if !fresh || stricter && (now < q.waryUntil || q.claim.Wait > granted.Wait+q.bank.Long) {
+	q.apart = fresh && stricter && q.claim.Wait > granted.Wait+q.bank.Long
+	if !fresh || q.apart || stricter && now < q.waryUntil {
 		return q.own
 	}
 	return granted

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -127,5 +128,37 @@ func TestALightLoadSitsOutTheUpkeepOfSlowDisks(t *testing.T) {
 		a.play(time.Second, 40, meter.Reading{Arrived: 2, Served: 2, Wait: c.usual})
 		_, stalled := a.play(a.bank.Step, 40, meter.Reading{Arrived: c.piledUp, Silent: c.silent})
 		assert.Equal(t, c.stalled, stalled, name)
+	}
+}
+
+// granting is a leader that always grants the same.
+type granting credit.Grant
+
+func (granting) Claim(credit.Claim) {}
+
+func (g granting) Grant() (credit.Grant, bool) { return credit.Grant(g), true }
+
+func TestASlowCoordinatorDoesNotBlameTheLedger(t *testing.T) {
+	quick := meter.Reading{Span: 50 * ms, Arrived: 50, Served: 50, Wait: 5 * ms}
+	slow := meter.Reading{Span: 50 * ms, Arrived: 50, Served: 20, Wait: 2 * time.Second, Backlog: 2 * time.Second}
+	for name, c := range map[string]struct {
+		leader       granting
+		cores, saves meter.Reading
+		cause        Cause
+	}{
+		"all saves wait":     {granting{Budget: 10, Wait: slow.Wait}, quick, slow, LedgerBusy},
+		"only its own wait":  {granting{Wait: quick.Wait}, quick, slow, CoordinatorBusy},
+		"its cores are full": {granting{Budget: 10, Wait: slow.Wait}, slow, slow, CoordinatorBusy},
+	} {
+		var now time.Duration
+		controller := New(Config{
+			Now: func() time.Duration { return now }, Leader: c.leader,
+			Cores: func() meter.Reading { return withOpen(c.cores) }, Ledger: func() meter.Reading { return withOpen(c.saves) },
+		})
+		var last Refusal
+		for ; now < time.Second; now += ms {
+			last = cmp.Or(controller.Admit("northline", now.String(), 200), last)
+		}
+		assert.Equal(t, c.cause, last.Cause, name)
 	}
 }
