@@ -38,6 +38,8 @@ const (
 	Life = time.Second
 	// A rush brings over so many times the known capacity, and leastRush more. A flood brings over so many times.
 	rush, leastRush, flood = 1.15, 100, 4
+	// A queue is going away while so many times more is served than arrives.
+	goingAway = 1.08
 	// A wait grows once it has risen in so many steps in a row. A pause or a longer route raises it only once.
 	growingSteps = 3
 	// Modest tenants may have assuredShare of the capacity, however deep the cut. With a half, the queue could stand.
@@ -237,7 +239,7 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 	switch {
 	case b.queue <= b.Long:
 		b.stood = max(b.stood-2*elapsed, 0)
-	case b.service.rate < rush*b.all.Arrived:
+	case max(b.service.rate, b.service.mean(lumpySteps)) < goingAway*b.all.Arrived:
 		b.stood += min(elapsed, 2*b.Step)
 	}
 }
