@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// An entry costs the replicas as much CPU as dozens of saves. So once requests come more often than
-	// entryPace they share entries, of up to entryBytes. Until then none waits, even in clumps of entryBurst.
-	entryPace  = time.Millisecond
-	entryBurst = 8
-	entryBytes = 64 << 10
-	// entriesInFlight covers a second at that pace.
+	// An entry costs the replicas as much CPU as dozens of saves. So each puts the next off by savePace for every save that it
+	// has, up to longestPace. Under 1,000 saves a second none waits, even in clumps of entryBurst. Above, they wait 2 ms on average.
+	savePace, longestPace = time.Millisecond, 4 * time.Millisecond
+	entryBurst            = 8
+	// An entry is full at what has lately been committed in longestPace, within these bounds. On a thin link a large one
+	// would keep heartbeats waiting.
+	leastEntryBytes, mostEntryBytes = 64 << 10, 384 << 10
+	// entriesInFlight covers a second at the quickest pace.
 	entriesInFlight = 1024
 )
 
@@ -27,9 +29,9 @@ type proposal struct {
 	// prepare, if set, may change the payload in the turn that makes it an entry.
 	prepare func()
 
-	saves      []*saveRequest // all of one epoch
-	bytes      int            // of their payloads
-	proposedAt time.Time
+	saves        []*saveRequest // all of one epoch
+	bytes, count int            // of their payloads, and of the saves in those
+	proposedAt   time.Time
 }
 
 type decision struct {
@@ -54,11 +56,13 @@ type proposals struct {
 	// raise is a command of KindVersion that this leader has proposed, and that is not yet applied.
 	raise *proposal
 	// due is when the pace lets the next entry of saves go, and pacer ends the wait for it.
-	due     time.Time
-	pacer   *time.Timer
-	pacing  bool
-	scratch []byte // in which an entry is put together
-	pauses  pauses
+	due    time.Time
+	pacer  *time.Timer
+	pacing bool
+	// grown is how many bytes of saves were committed in the last tick, and growing how many since.
+	grown, growing int
+	scratch        []byte // in which an entry is put together
+	pauses         pauses
 	// finish replies to a request whose results are all decided.
 	finish func(*saveRequest)
 }
@@ -96,24 +100,28 @@ func (e *engine) decided(p *proposal) (store.Outcome, error) {
 // A request whose saves are all refused joins one too, so that a majority confirms its other results.
 func (ps *proposals) addSaves(s *saveRequest, term uint64) {
 	ps.pauses.refusePaused(s, term)
-	if last := len(ps.pending) - 1; last < 0 || !ps.pending[last].hasRoom() || ps.pending[last].saves[0].epoch != s.epoch {
+	if last := len(ps.pending) - 1; last < 0 || !ps.hasRoom(ps.pending[last]) || ps.pending[last].saves[0].epoch != s.epoch {
 		ps.pending = append(ps.pending, &proposal{kind: entry.KindSave})
 	}
 	p := ps.pending[len(ps.pending)-1]
-	p.saves, p.bytes = append(p.saves, s), p.bytes+len(s.payload)
+	p.saves, p.bytes, p.count = append(p.saves, s), p.bytes+len(s.payload), p.count+len(s.undecided)
 }
 
-func (p *proposal) hasRoom() bool { return p.saves != nil && p.bytes < entryBytes }
+func (ps *proposals) hasRoom(p *proposal) bool {
+	return p.saves != nil && p.bytes < min(max(ps.grown*int(longestPace)/int(consensus.TickEvery), leastEntryBytes), mostEntryBytes)
+}
+
+func (ps *proposals) tick() { ps.grown, ps.growing = ps.growing, 0 }
 
 // paced reports whether the entry that is waiting should wait longer for company.
-func (ps *proposals) paced(now time.Time) bool {
+func (ps *proposals) paced(now time.Time, saves int) bool {
 	wait := ps.due.Sub(now)
 	if wait > 0 && !ps.pacing {
 		ps.pacer.Reset(wait)
 	}
 	if ps.pacing = wait > 0; !ps.pacing {
 		ps.pacer.Stop()
-		ps.due = now.Add(max(wait, -entryBurst*entryPace) + entryPace)
+		ps.due = now.Add(max(wait, -entryBurst*savePace) + min(time.Duration(max(saves, 1))*savePace, longestPace))
 	}
 	return ps.pacing
 }
@@ -127,7 +135,7 @@ func (e *engine) proposePending() {
 	ps.refuseIfStalled()
 	for ; len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight; ps.pending = ps.pending[1:] {
 		p, now := ps.pending[0], time.Now()
-		if len(ps.pending) == 1 && p.hasRoom() && ps.paced(now) {
+		if len(ps.pending) == 1 && ps.hasRoom(p) && ps.paced(now, p.count) {
 			return
 		}
 		if p.saves != nil && p.saves[0].epoch != e.store.Applied().Epoch { // It ended while they waited.
@@ -167,6 +175,7 @@ func (e *engine) applied(at entry.Position, outcome store.Outcome) {
 	ps := &e.proposals
 	if p := ps.proposed[at]; p != nil {
 		delete(ps.proposed, at)
+		ps.growing += p.bytes
 		ps.decide(p, decision{outcome: outcome})
 		if p.saves != nil {
 			e.metrics.stages.Done(stages.Commit, p.proposedAt, len(outcome.Results))
