@@ -73,8 +73,13 @@ type route struct {
 // SetDistances gives what has been measured between the voters.
 func (n *Node) SetDistances(distances placement.Distances) { n.distances = distances }
 
-// Fed reports whether this node leads, and has another follower feed the named one in batches.
-func (n *Node) Fed(name string) bool { return n.feeds(n.peer(name)) && !n.peer(name).route.needed }
+// Batched counts the hops on which the named follower's entries wait for a batch, if this node leads.
+func (n *Node) Batched(name string) (hops int) {
+	for p := n.peer(name); n.feeds(p) && !p.route.needed && hops < len(n.membership.Replicas); p = p.route.feeder {
+		hops++
+	}
+	return hops
+}
 
 func (n *Node) opening() bool { return n.ticks < n.ledAt+openingTicks && !n.heavy() }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	scrubEvery = time.Minute
-	// uploadRate, in bytes a second, is slower than any leader should be.
+	// uploadRate, in bytes a second, is slower than any replica should be.
 	uploadRate   = 5 << 20
 	claimTimeout = 10 * time.Second
 	// lateAfter is how long a pack may wait for the archive before that is a problem.
@@ -121,7 +121,7 @@ func (e *engine) purge() error {
 
 func (e *engine) archiveAll() error {
 	for {
-		e.letLeaderUpload()
+		e.letUploaderGo()
 		info, err := e.purger.Archive(e.ctx)
 		if e.noteLoss(err); info == nil || err != nil {
 			return err
@@ -130,16 +130,26 @@ func (e *engine) archiveAll() error {
 	}
 }
 
-// letLeaderUpload waits a while for the next pack to be in the archive, or each replica would send it at once.
-func (e *engine) letLeaderUpload() {
+// uploads reports whether this replica is the first to send packs. That is the leader's last heir, which has the least to pass on.
+func (e *engine) uploads() bool {
+	status := e.currentStatus()
+	leader := e.cfg.Identity.Name
+	if !status.Leader {
+		leader = e.measured.leader(status.Cluster, status.Term)
+	}
+	return cmp.Or(e.measured.lastHeir(leader), leader) == e.cfg.Identity.Name
+}
+
+// letUploaderGo waits a while for the next pack to be in the archive, or each replica would send it at once.
+func (e *engine) letUploaderGo() {
 	info, _ := e.store.Unarchived() // Archive meets any error again
 	if info == nil {
 		return
 	}
-	patience := time.Duration(info.Bytes) * time.Second / uploadRate
+	patience := 2*packPause + time.Duration(info.Bytes)*time.Second/uploadRate
 	ctx, cancel := context.WithTimeout(e.ctx, patience)
 	defer cancel()
-	for ctx.Err() == nil && !e.currentStatus().Leader {
+	for ctx.Err() == nil && !e.uploads() {
 		if err := e.store.Packs().Uploaded(ctx, info); !pack.Lost(err) {
 			return
 		}

@@ -64,6 +64,18 @@ func (m *measurements) leader(cluster, term uint64) string {
 	return ""
 }
 
+// lastHeir names the follower that is last in the leader's order, or is empty.
+func (m *measurements) lastHeir(leader string) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, name := range slices.Backward(m.heirs) {
+		if name != leader {
+			return name
+		}
+	}
+	return ""
+}
+
 func (m *measurements) lackedBy(name string) []entry.Mark {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -138,8 +150,7 @@ func (e *engine) place() {
 			m.heirs = append(m.heirs, c.Name)
 		}
 		// A fed follower's log is the shorter, so it would waste its turn in an election.
-		fed := slices.DeleteFunc(slices.Clone(m.heirs), func(name string) bool { return !e.node.Fed(name) })
-		m.heirs = append(slices.DeleteFunc(m.heirs, e.node.Fed), fed...)
+		slices.SortStableFunc(m.heirs, func(a, b string) int { return cmp.Compare(e.node.Batched(a), e.node.Batched(b)) })
 	}
 	for peer, r := range network.Replicas {
 		e.node.SetApplyTime(peer, r.Apply)
