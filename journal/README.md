@@ -242,3 +242,6 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 
 - [The earlier testers' scripts, before 0.8.0](testers-scripts-0.8.0.md)
 - [A suspended leader commits nothing](suspended-leader.md)
+- [Guards that stopped a healthy service](false-alarms.md)
+- [A load test and a prober](probe.md)
+- [Containers and names](containers.md)

@@ -1,0 +1,35 @@
+# A load test and a prober
+
+## The problem
+
+The lab loads only clusters that it starts, and only coordinators counted checks. A reviewer (a model) had no way to size a real cluster, and saw an outage of all coordinators give no figure.
+
+## Choices
+
+| Choice | Why |
+|---|---|
+| One fixed tenant, which the client names in every request | The coordinator then refuses another tenant's key, so no mistake puts test verdicts in a customer's log |
+| Checks start on time whether or not earlier ones have ended, and a wait counts from when it was due | Otherwise a slow service, or a slow generator, lowers the load and hides itself |
+| It gives way in the client | It stops at the first `overloaded`, or once a step cannot hold. A lower class in admission would also cover the queue before the first refusal, and was not built |
+| One rising ramp, with no search back and forth | Several machines then need only a common start, and the answer is the lowest of theirs |
+| Too few verifiers is a miss | A blocked prover gets a prompt INCONCLUSIVE, which would count as a success |
+| An ask is not repeated | A refusal is a miss, as in the lab |
+
+## Against the lab
+
+Each is one run of a lab cluster with Colorado's five verifiers, on three crowded cores. The host's stolen share was not recorded.
+
+| Figure | The lab | The command | How |
+|---|---|---|---|
+| The highest rate with a p99 under 200 ms | 182 a second, and not 201 | 182, and not 201 | In turn, with the ledger's link at 5 Mbit/s, and steps of 15 s |
+| Missed in a million | 437,091 | 445,250 | Side by side, with every coordinator dead for 30 s of 70. The dashboard's query gave 484,948, since Prometheus began a few seconds late, and both alerts fired |
+| p99 | 121.5 ms | 148.4 ms | Side by side on that link, at 80 a second each |
+| p99 | 47.9 ms | 60.2 ms | Side by side with no limit, at 50 a second each, before the change below |
+
+**So the p99 misses the aim of a tenth, by erring high.** The command got its distance through `regionlab relay`, which adds a hop, and the lab's link runs at a higher priority on the same cores.
+In both runs the command began its slowest checks 15 ms late, which is over half of the difference. It has not been compared on cores of its own.
+
+**A wrong guess.** The first load test put each check at a random moment of its own share of a second. Under the thin link that gave submissions a p99 of 70 ms at 165 a second, where the lab's Poisson arrivals had 101.
+A step's checks now come independently. The prober keeps the even spread, so that an outage costs checks in proportion to its length.
+
+The resource that was full is only known from a refusal. The guess from the phases was right for the thin link, and is tested on a model of one queue in each phase.
