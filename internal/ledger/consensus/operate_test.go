@@ -524,7 +524,10 @@ func TestRandomOperations(t *testing.T) {
 		t.Run(fmt.Sprintf("%d founders and %d spares", size[0], size[1]), func(t *testing.T) {
 			t.Parallel()
 			counts := map[string]int{}
-			for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+			events := []string{"forces", "restores", "flipped bits", "replicas shut out", "ends of logs set aside"}
+			unseen := func(event string) bool { return counts[event] == 0 }
+			// A few seeds can miss an event by chance, so it plays on for that, up to the 20 of a full run.
+			for seed := *firstSeed; seed < *firstSeed+*seeds/2 || seed < *firstSeed+20 && slices.ContainsFunc(events, unseen); seed++ {
 				s := operate(seed, size[0], size[1], nothing)
 				if s.violation != nil {
 					t.Errorf("seed %d: %v", seed, s.violation)
@@ -534,7 +537,7 @@ func TestRandomOperations(t *testing.T) {
 				}
 			}
 			t.Log(counts)
-			for _, event := range []string{"forces", "restores", "flipped bits", "replicas shut out", "ends of logs set aside"} {
+			for _, event := range events {
 				require.Positive(t, counts[event], event)
 			}
 		})
