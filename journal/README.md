@@ -245,3 +245,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Guards that stopped a healthy service](false-alarms.md)
 - [A load test and a prober](probe.md)
 - [Containers and names](containers.md)
+- [Clients spread checks by region and load](spreading-checks.md)
