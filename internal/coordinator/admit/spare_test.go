@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -49,4 +50,28 @@ func TestAFullSpareThatBecomesNeededIsSoonUsedInFull(t *testing.T) {
 			require.LessOrEqual(t, calls, capacity, "at %v", now)
 		}
 	}
+}
+
+// The verifier is 87% busy at the mean, and turns provers away only in one hiccup.
+func TestALoadThatJustFitsAVerifierIsSoonServedInFullAfterAHiccup(t *testing.T) {
+	const capacity, demand, hiccupAt = 20_700.0, 18_000.0, time.Second
+	verifier := new(lastBeat)
+	s := &stated{verifier: verifier}
+	span, budget, limited := beat.Interval, 0.0, false
+	for now := span; now < 10*time.Second; now += span {
+		admitted := min(demand, cmp.Or(budget, demand))
+		served, noise := admitted, []float64{-0.04, 0.12, -0.04, -0.04}[now/span%4]
+		if now == hiccupAt {
+			served, noise = 0.9*admitted, 0.2
+		}
+		verifier.status.Clock, verifier.status.Busy = now, served/capacity+noise
+		verifier.status.Exchanges += uint64(served * span.Seconds())
+		verifier.status.Refused += uint64((admitted - served) * span.Seconds())
+		grant, _ := s.grant(now, use{span: span, demand: demand, taken: int(admitted * span.Seconds())})
+		budget, limited = grant.Budget, limited || grant.Budget > 0
+		if now >= hiccupAt+time.Second {
+			require.Equal(t, demand, admitted, "at %v", now)
+		}
+	}
+	require.True(t, limited)
 }

@@ -51,6 +51,7 @@ type stated struct {
 func (s *stated) grant(now time.Duration, u use) (credit.Grant, bool) {
 	s.use.span += u.span
 	s.use.taken += u.taken
+	s.use.demand = u.demand
 	if u.demand > s.budget {
 		s.boundAt = now
 	}
@@ -105,6 +106,10 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 	case s.budget == 0:
 		s.boundAt = now
 		weight = 1
+	case share > s.use.demand && now-s.turnedAt > longestHiccup:
+		// It has room for all who ask. Following every fall and few rises would keep a load that fits just short of fitting.
+		s.budget = 0
+		return
 	case status.Busy < nearlyFull || status.Busy == beat.Starved || refused > served/10:
 	case share > s.budget:
 		weight = riseWeight
