@@ -31,3 +31,20 @@ One run each of ba3fdd14, on other machines. Hosts took 12 to 36% of the replica
 | 200,000 with no fault | 38,983 | 71,229, with 186,283 saved a second | | | |
 
 Every miss of the first run was in the four seconds after the leader's zone was paused. Those saved 26,815, 78,953, 101,776 and 111,791, and the last two refused 75,728. The longest wait was 1,445 ms.
+
+## Third set: the chain, a quicker failover, and a slow leader that hands over
+
+d51c2012, on other machines again. Over the set, hosts took 32, 10, 11, 16 and 32% of the five replicas' machines.
+
+| | Most that a host took | Missed in a million | Before the fault | While away | After | Longest wait, ms | Caught up | Most bytes out a save |
+|---|---|---|---|---|---|---|---|---|
+| 100,000 a second | 24% | **0** | 0 | 0 | 0 | 769 | Not in 30 s | 811 |
+| The same | 48% | 86,579 | 242,261 | 27,651 | 66,595 | 1,672 | 26.1 s | 856 |
+| 200,000 with no fault | 56% | 164,105 | 299,902, with 141,836 saved a second | | | 725 | | 875 |
+
+In the second run the lead moved three times between the two replicas of one zone, before any fault.
+
+## Five small verifiers
+
+One machine with 32 cores is 87% busy with `hot-five-small`, and the lab's links then run late. Does it meet its marks when the lab has room? That takes a machine for each verifier and its delay lines,
+four for the load, and three for a coordinator and a replica each.
