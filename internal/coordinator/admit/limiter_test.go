@@ -236,7 +236,7 @@ func TestAPauseIsAbsorbed(t *testing.T) {
 
 // A check is missed after a second, so to refuse any for a shorter backlog would only add misses.
 func TestTheBacklogOfAFailoverMayDrainSlowly(t *testing.T) {
-	for _, spare := range []float64{1.12, 1.3} {
+	for _, spare := range []float64{1.09, 1.3} {
 		s := sim{link: spare * 20000, coordinators: 6, distance: 24 * ms, coldTrips: 4, patient: true, pauses: []span{{3 * time.Second, 600 * ms}}}
 		large, _ := s.beside([][2]float64{{0, 0}, {2, 19900}, {10, 19900}})
 		assert.Equal(t, 1.0, large.goodShare(0, 10), spare)
