@@ -64,6 +64,8 @@ type Bank struct {
 	Overflowing bool
 	// Rehearses says that users act on Grant.Dummies.
 	Rehearses bool
+	// CheckCost is the work of a whole check, for the cores.
+	CheckCost float64
 
 	claims    map[uint64]dated
 	all       Claim // the claims together, at the last step
@@ -125,7 +127,7 @@ func (b *Bank) Stalled() { b.stood = b.patience }
 func (b *Bank) resume(now time.Duration, first Claim) {
 	floor := cmp.Or(first.floor, b.Long)
 	*b = Bank{
-		Kind: b.Kind, Overflowing: b.Overflowing, Rehearses: b.Rehearses, claims: b.claims, steppedAt: now - b.Step, usual: b.usual,
+		Kind: b.Kind, Overflowing: b.Overflowing, Rehearses: b.Rehearses, CheckCost: b.CheckCost, claims: b.claims, steppedAt: now - b.Step, usual: b.usual,
 		capacity: first.capacity, floor: floor, least: floor, limited: first.limited,
 		forecast: forecast{ahead: first.ceiling > 0, ceiling: first.ceiling, debt: first.debt},
 	}

@@ -41,7 +41,7 @@ type forecast struct {
 func (b *Bank) foresee(now, elapsed time.Duration) {
 	f, all := &b.forecast, &b.all
 	if b.Kind == Cores {
-		f.ceiling = all.Rated
+		b.rate(now, elapsed)
 	}
 	known := cmp.Or(f.ceiling, b.capacity)
 	f.debt = min(max(f.debt+(all.Taken*all.submitting()-known)*elapsed.Seconds(), 0), max(all.Out, 0))
@@ -51,6 +51,20 @@ func (b *Bank) foresee(now, elapsed time.Duration) {
 	}
 	if f.ahead = all.Out > most; b.Rehearses {
 		b.rehearse(now, elapsed)
+	}
+}
+
+// rate finds the cores' ceiling. Their idle share shows it, unless the host gives that share to others. A queue then shows a lower one.
+func (b *Bank) rate(now, elapsed time.Duration) {
+	f := &b.forecast
+	if f.measured = max(f.measured-elapsed/2, 0); b.busy() {
+		f.measured = min(f.measured+3*elapsed/2, foundIn)
+	}
+	if f.measured == foundIn {
+		f.trustedUntil = now + 3*trustFor
+	}
+	if f.ceiling = b.all.Rated; now < f.trustedUntil {
+		f.ceiling = min(f.ceiling, b.capacity/max(b.CheckCost, 1))
 	}
 }
 

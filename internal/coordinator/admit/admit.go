@@ -85,7 +85,8 @@ type Controller struct {
 func New(cfg Config) *Controller {
 	out := &outstanding{tabs: map[string]*tab{}}
 	ledger := &queued{read: cfg.Ledger, leader: cfg.Leader, bank: credit.NewBank(credit.Ledger), out: out}
-	cores := &queued{read: cfg.Cores, bank: credit.NewBank(credit.Cores), out: out, checkCost: cfg.CheckCost}
+	cores := &queued{read: cfg.Cores, bank: credit.NewBank(credit.Cores), out: out}
+	cores.bank.CheckCost = cfg.CheckCost
 	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
 		own: []*limiter{newLimiter(LedgerBusy, ledger, renewEvery), newLimiter(CoordinatorBusy, cores, renewEvery)},

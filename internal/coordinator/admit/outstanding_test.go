@@ -37,6 +37,14 @@ func TestARushOfSlowProversIsHeldToWhatCanBeServed(t *testing.T) {
 	}
 }
 
+func TestSlowProversAreHeldToWhatAStarvedCoordinatorHasShown(t *testing.T) {
+	s := sim{cores: 800, taken: 0.85, coordinators: 1, hold: 10 * time.Second}
+	large, _ := s.beside([][2]float64{{0, 0}, {1, 5000}, {25, 5000}, {25, 0}, {35, 0}})
+	t.Log(large.admitted[:25], large.longest())
+	assert.Less(t, large.longest(), 3*time.Second)
+	assert.Greater(t, sum(large.good, 0, 25)/25, 0.75*s.cores)
+}
+
 func TestASuddenLoadThatFitsIsNotRefusedForItsUnsubmittedChallenges(t *testing.T) {
 	t.Parallel()
 	for _, s := range []sim{{}, {link: 24000, cores: 12000, distance: 24 * ms}} {

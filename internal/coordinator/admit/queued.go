@@ -35,8 +35,6 @@ type queued struct {
 	leader Leader // may be nil
 	bank   *credit.Bank
 	out    *outstanding
-	// checkCost is the work of one check, if the readings say how busy the resource is.
-	checkCost float64
 
 	claim             credit.Claim
 	claimedAt         time.Duration
@@ -101,9 +99,9 @@ func (q *queued) measure(now time.Duration, u use) {
 		credit.Smooth(&c.Admitted, q.due, r.Span, long)
 		credit.Smooth(&c.MeanArrived, arrived, r.Span, long)
 		credit.Smooth(&c.Arrived, arrived, r.Span, 100*ms)
-		if r.Busy > 0 && q.checkCost > 0 {
+		if r.Busy > 0 && q.bank.CheckCost > 0 {
 			credit.Smooth(&q.worked, float64(r.Served)/r.Span.Seconds(), r.Span, 400*ms)
-			c.Rated = q.worked / r.Busy / q.checkCost
+			c.Rated = q.worked / r.Busy / q.bank.CheckCost
 		}
 	case r.Silent > c.Wait+q.bank.Long/2 && r.Arrived > lightLoad: // On a thin link a flood would pile up before the next answer.
 		c.Wait = r.Silent

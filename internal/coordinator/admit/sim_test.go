@@ -265,6 +265,8 @@ type sim struct {
 	hold        time.Duration // between measuring and submitting
 	// The ledger serves nothing in a pause, and what it had is sent again after it.
 	pauses, coreStalls []span
+	// taken is the share of a coordinator's machine that goes to others. Its cores are what is left, and seem that idle when full.
+	taken float64
 	// In a stall the leader has no core. It loses nothing, and stays the leader.
 	stalls []span
 	// If there is a takeover, half of the coordinators get all the load during it, and the others all the rest of the time.
@@ -331,7 +333,7 @@ func (s *sim) run() {
 			Cores: func() meter.Reading {
 				r := c.cores.Read(s.clock())
 				if s.cores > 0 {
-					r.Busy = c.busy
+					r.Busy = c.busy * (1 - s.taken)
 				}
 				return r
 			},
