@@ -103,6 +103,23 @@ func TestTheLeadStaysWhenEveryDiskIsSlow(t *testing.T) {
 	})
 }
 
+func TestOneLongWriteMovesNoLeadAmongSlowDisks(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		const write = 300 * time.Millisecond
+		cluster := ledgertest.Start(t, 3)
+		longestSave(t, cluster, 3*time.Second)
+		leader, before := cluster.Leader(), leadersSoFar(cluster)
+		for _, n := range cluster.Nodes {
+			slowSyncs(n, write)
+		}
+		longestSave(t, cluster, 2*time.Second)
+		slowSyncs(leader, 5*write)
+		time.AfterFunc(write, func() { slowSyncs(leader, write) })
+		longestSave(t, cluster, 4*time.Second)
+		assert.Equal(t, before, leadersSoFar(cluster))
+	})
+}
+
 func TestSlowDisksElectALeaderAtTheFirstTry(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		const write = 700 * time.Millisecond

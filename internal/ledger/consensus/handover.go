@@ -13,12 +13,15 @@ import (
 // followers have written it, it waits no longer than they would for a frozen leader, unless it has only just been elected.
 const stuckTicks, newTicks = 20, 80
 
+// longWrite is how many usual writes one may take that begins a segment or changes the catalog, with the one before it.
+const longWrite = 6
+
 func (n *Node) holdsSavesUp() bool {
 	patience := stuckTicks
 	if n.durable.Index < n.commit && n.applied >= n.durable.Index && n.ticks >= n.ledAt+newTicks {
 		patience = leastLease
 	}
-	return n.ticks-n.appliedAt >= patience+2*n.election.writeTicks
+	return n.ticks-n.appliedAt >= patience+longWrite*n.election.writeTicks
 }
 
 // HandOver asks the first heir that has written all that is committed, or else the most advanced follower, to lead.

@@ -11,6 +11,9 @@ const (
 	// The usual gain must last a second, and others in proportion, within these bounds.
 	usualGain           = 40 * time.Millisecond
 	leastHold, mostHold = 300 * time.Millisecond, 3 * time.Second
+	// A write that begins a segment or changes the catalog takes up to five syncs. When all disks are slow, whichever
+	// replica is making one looks slowest. So the gain must outlast it, which is less than heldElections elections.
+	heldElections = 3
 	// On machines that are short of CPU, whichever replica leads looks slowest. So after manyLeaders within
 	// lately, any gain must last waryHold, unless failingDisk of it is in the disks.
 	manyLeaders      = 4
@@ -49,7 +52,7 @@ func (m *Mover) Heir(now time.Time, leader string, ranked []Candidate) (name str
 		}
 		m.better[c.Name] = since
 		// A worse one whose time is up waits for the best to prove itself.
-		if c == ranked[0] && now.Sub(since) >= m.hold(now, gain, ranked[own].Sync-c.Sync) {
+		if c == ranked[0] && now.Sub(since) >= max(m.hold(now, gain, ranked[own].Sync-c.Sync), heldElections*c.Election) {
 			m.better = nil
 			return c.Name, true
 		}
