@@ -12,9 +12,11 @@ import (
 // entries, from the leader or from a feeder. If an append is lost, the follower refuses the next, Raft probes, and a new stream begins.
 
 const (
-	// A follower may owe answers for over a second of the peak, or a quarter of a second of 100,000 saves a second.
-	maxInflightBytes    = 16 << 20
-	maxInflightMessages = 2048
+	// A follower may owe answers for windowTicks of the load, within these bounds. A feeder hears of an answer after a sync, two
+	// trips and a tick, and catching up needs twice the load's rate or more.
+	windowTicks             = 16
+	leastWindow, mostWindow = 16 << 20, 64 << 20
+	maxInflightMessages     = 2048
 	// batchesPerTick is about how many appends a spare follower gets in a tick, however many entries there are. Few are enough,
 	// because no save waits for it while the nearest majority works. Each wakes three replicas, and makes the follower sync its log.
 	batchesPerTick = 3
@@ -133,16 +135,16 @@ func (n *Node) mayFlow(s *stream) bool {
 func (n *Node) flowTo(p *peer, flush bool) {
 	s, last := p.stream, n.source.last
 	due := flush || s.haste == prompt || int(last-s.sent.Index)*batchesPerTick >= n.growth.lastEntries
-	for due && s.sent.Index < last && s.room() > 0 && n.ticks >= s.restUntil {
+	for due && s.sent.Index < last && n.room(s) > 0 && n.ticks >= s.restUntil {
 		if s.sent.Index < n.applied {
-			b := &Backlog{composer: n.composerFor(p), stream: s, last: min(last, n.applied), bytes: min(s.room(), backlogBytes)}
+			b := &Backlog{composer: n.composerFor(p), stream: s, last: min(last, n.applied), bytes: min(n.room(s), backlogBytes)}
 			n.out.Backlogs, s.reading = append(n.out.Backlogs, b), true
 			s.spend(b.bytes)
 			return
 		}
 		entries := n.entries(s.sent.Index+1, min(last, s.sent.Index+maxInflightMessages)+1)
 		c := n.composerFor(p)
-		n.out.Messages = c.compose(n.out.Messages, entries, s.room())
+		n.out.Messages = c.compose(n.out.Messages, entries, n.room(s))
 		n.noteSent(s, &c)
 	}
 	// An empty append shows the follower that the last was lost. And it cannot wait to hear that a new membership
@@ -155,8 +157,8 @@ func (n *Node) flowTo(p *peer, flush bool) {
 }
 
 // room is how many more bytes the stream may send now. It may go over that by one append.
-func (s *stream) room() int {
-	switch room := maxInflightBytes - s.openBytes; {
+func (n *Node) room(s *stream) int {
+	switch room := min(max(windowTicks*n.growth.lastBytes, leastWindow), mostWindow) - s.openBytes; {
 	case len(s.open) >= maxInflightMessages:
 		return 0
 	case s.haste == prompt:
