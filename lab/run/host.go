@@ -119,7 +119,12 @@ func (h *host) linkCPUs() int {
 		if slices.ContainsFunc(h.Scenario.Load, func(s scenario.Stream) bool { return s.Transport == scenario.Browser }) {
 			eighths = 4 // the lines also make the handshakes
 		}
-		return min(load.Lines(h.Scenario, h.Scale), (eighths*runtime.GOMAXPROCS(0)+2)/8, 2*len(h.ownVerifiers()))
+		most := min((eighths*runtime.GOMAXPROCS(0)+2)/8, 2*len(h.ownVerifiers()))
+		if each := h.Scenario.VerifierCPUs; each > 0 {
+			const rest = 2 // for this process and the kernel's networking
+			most = max(most, runtime.GOMAXPROCS(0)-each*len(h.ownVerifiers())-rest)
+		}
+		return min(load.Lines(h.Scenario, h.Scale), most)
 	}
 	most := runtime.GOMAXPROCS(0) * 5 / 8
 	if len(h.Hosts) == 1 || slices.ContainsFunc(h.Layout, func(n cluster.Node) bool { return n.Host == h.Name }) {
