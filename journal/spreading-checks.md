@@ -67,7 +67,7 @@ Dealing each call costs Go about 6%, and Node 24%, whose batches are now split b
 - A new coordinator began with a count of none, and so got every call until it had caught up. It now begins at the mean.
 - With a share that halved at a wait of 40 ms, a coordinator with a queue of 100 ms kept 16% of the calls, of three. Halving at 15 ms, squared, made a full zone give away more than it needed to in the queueing test. 20 ms does neither.
 - `rush` was first written for 4,800 checks a second and two cores for each coordinator. That overloaded a machine of 32 cores, whose host also held it up for 8 to 660 CPU seconds in a run.
-  0.7.0's client missed 39, 93 and 0.6% of the checks, and this one 62, 9 and 83%, in the order of that delay within each. The runs say nothing about the clients.
+  0.7.0's client missed 39, 93 and 0.6% of the checks, and this one 62, 9 and 83%. The misses follow that delay, so the runs say nothing about the clients. At its present size it has not been run.
 
 ## Open
 
