@@ -246,3 +246,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A load test and a prober](probe.md)
 - [Containers and names](containers.md)
 - [Clients spread checks by region and load](spreading-checks.md)
+- [Admission counts the queue, and rehearses the capacity](counted-queue.md)

@@ -1,6 +1,6 @@
 # Credits from the leader
 
-The second design is in use, in `internal/base/credit`. Commit 10015333 has the limiter of [onset.md](onset.md) that it replaced, and e479e217 the first design.
+The second design was in use until [a counted queue](counted-queue.md) replaced its bank. Commit 10015333 has the limiter of [onset.md](onset.md) that it replaced, and e479e217 the first design.
 One developer (a model) built each.
 
 ## The problem

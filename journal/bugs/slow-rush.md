@@ -1,5 +1,7 @@
 # A rush of slow provers expired challenges
 
+**Since 0.8.0** admission [counts the queue and rehearses the capacity](../counted-queue.md), and the expected failures named here are ordinary tests. The rest of this page is about 0.7.0.
+
 **Found by** an independent tester (a model) of overload.
 
 **How it showed.** Replicas had links of 1 MB/s. A tenant asked for three times their capacity, and its provers took 5 to 15 s. Thousands of challenges that were submitted in time expired, and there were elections.

@@ -1,5 +1,7 @@
 # The bound on unsubmitted challenges refused load that fits
 
+**Since 0.8.0** admission [counts the queue and rehearses the capacity](../counted-queue.md), and the expected failures named here are ordinary tests. The rest of this page is about 0.7.0.
+
 **Found by** an independent reviewer (a model) of the fix for [slow-rush](slow-rush.md). **Partly fixed, and open.**
 
 **How it showed.** In the simulation the ledger had no limit, and one tenant asked 18,000 times a second at two coordinators.
