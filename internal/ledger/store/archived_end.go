@@ -12,6 +12,9 @@ import (
 // A rollback loses the end of a log. So the objects of the list that show one are the last, in the order of their names, and a
 // start can leave all others to the leader's ListArchiver, which reads them beside checks.
 
+// earlierRead is how many objects from before that end are read too.
+const earlierRead = 16
+
 // HasEndOfList reports whether the ledger has all that is in the last objects of its history's list. Those are all that reach
 // past the epoch in which it was last compared, and a few before them, since a clone's revisions can be lower than its own.
 func (s *Store) HasEndOfList(ctx context.Context, trust ListTrust, comparedIn uint64) (bool, error) {
@@ -30,7 +33,7 @@ func (s *Store) HasEndOfList(ctx context.Context, trust ListTrust, comparedIn ui
 	}
 	slices.Sort(names)
 	earlier, _ := slices.BinarySearch(names, fmt.Sprintf(listName, prefix, endRev, 0))
-	objects, err := readNamed(ctx, s.opts.Archive, names[max(earlier-listReadsAtOnce, 0):], founding, trust.Signers)
+	objects, err := readNamed(ctx, s.opts.Archive, names[max(earlier-earlierRead, 0):], founding, trust.Signers)
 	if err != nil {
 		return false, err
 	}

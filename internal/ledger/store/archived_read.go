@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	listReadsAtOnce = 16
+	// listReadsAtOnce lets a leader read listPieces objects within its time limit, though each request takes a second.
+	listReadsAtOnce = 64
 	// A new leader writes the whole list again, and then deletes up to listPieces objects.
 	listReadTries, listReadPause = 60, 500 * time.Millisecond
 )
