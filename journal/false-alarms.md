@@ -52,7 +52,8 @@ A slow clock beside a queue that grows as fast in the other direction gives the 
 A rollback loses the end of a log, so a start reads only the objects past the last epoch that was compared, and the 16 before them, for a clone's lower revisions.
 If any of those adds something, it reads all, as before. A first idea was to read those past the ledger's own revision. That is wrong: a rolled-back ledger reaches the lost revisions again with its new epoch and with what its replicas' lists bring back.
 
-A new leader still reads the whole list beside checks, and now deletes its old objects 16 at a time. Until then a hold or a revocation takes effect and gets retry-later.
+A new leader still reads the whole list beside checks, and deletes its old objects. Until then a hold or a revocation takes effect and gets retry-later.
+With a bucket that takes 600 ms, checks now return in 6.1 s, where the tester saw none in 280 s. But reading 16 objects at once, that leader had not shortened its list after 150 s. With 64 it took 87 s.
 
 ## A restart of most
 

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// listReadsAtOnce lets a leader read listPieces objects within its time limit, though each request takes a second.
+	// listReadsAtOnce lets a leader read listPieces objects within its time limit, though each request takes half a second.
 	listReadsAtOnce = 64
 	// A new leader writes the whole list again, and then deletes up to listPieces objects.
 	listReadTries, listReadPause = 60, 500 * time.Millisecond
