@@ -31,6 +31,7 @@ type listed struct {
 	*record.Verifier
 	id     challenge.ListingID
 	entry  string // its id in the catalog
+	at     geo.Vec
 	member roster.Verifier
 	past   atomic.Pointer[pastAt]
 	score  outlier.Score
@@ -86,7 +87,9 @@ func (c *Coordinator) listing(snapshot *catalog.Snapshot, id challenge.ListingID
 	if err != nil {
 		return nil, err
 	}
-	known, _ := c.listings.LoadOrStore(id, &listed{Verifier: verifier, id: id, entry: id.String(), member: c.Roster.Verifier(entry.Verifier)})
+	known, _ := c.listings.LoadOrStore(id, &listed{
+		Verifier: verifier, id: id, entry: id.String(), at: geo.Point(entry.Position).Vec(), member: c.Roster.Verifier(entry.Verifier),
+	})
 	return known.(*listed), nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/coordinator/outlier"
-	"regioncheck/internal/geo"
 )
 
 // FindOutliers keeps the verifiers' scores until ctx ends.
@@ -22,7 +21,7 @@ func (c *Coordinator) FindOutliers(ctx context.Context, log *slog.Logger) {
 		seen = seen[:0]
 		for _, v := range f.candidates {
 			status, up := v.member.Status()
-			seen = append(seen, outlier.Verifier{Score: &v.score, At: geo.Point(v.Position).Vec(), Status: status, Up: up, Lag: v.member.Lag()})
+			seen = append(seen, outlier.Verifier{Score: &v.score, At: v.at, Status: status, Up: up, Lag: v.member.Lag()})
 		}
 		outlier.Look(time.Now(), seen, f.speed, func(i int, lapse outlier.Lapse) {
 			name := f.candidates[i].Listing.Verifier
