@@ -42,7 +42,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 ## Coordinators and clients
 
 - [A coordinator that is short of CPU](coordinator.md)
-- [Why a check costs a coordinator 900 µs](coordinator-turns.md)
+- [A coordinator serves checks in turns](coordinator-turns.md)
 - [Refusing the right requests](admission.md)
 - [One limiter for cores, the ledger and verifiers](overload.md)
 - [Sharing requests and signature checks](batching.md)

@@ -1,9 +1,127 @@
-# Why a check costs a coordinator 900 µs
+# A coordinator serves checks in turns
 
-**These are a model's trials of 0.7.0,** made with throwaway patches and an early form of the driver. No lever here is in the product unless a later section says so.
-Costs are µs a check, and \* marks an estimate.
+The engineer who wrote this was a model. Costs are µs a check, and \* marks an estimate. [The trials of 0.7.0](#a-models-trials-of-070) at the end found the problem:
+work was served as it arrived, so a check cost 974 at a real load and 261 when the coordinator was full. The floor is about 115.
 
-## The problem
+## The result
+
+**Every mark on CPU and rate is missed.** A check costs 0.54 times as much at a light load, 0.70 at half load and 0.77 in the whole lab, and the full rate is 1.16 times as high.
+
+0.7.0 and 415e1d81, before its rebase, took turns on 32 quiet AMD EPYC cores, with one build of the lab. The later commit also has the other work of 0.8.0 until then.
+The drivers for 400 and 1,000 verifiers ran side by side on 8 cores each, with `--warm 70000 --span 3s`. Hosts took under 0.1% during the drivers, and up to 1.2% in `gameday`.
+
+| | 0.7.0 | Turns | Medians' ratio | Mark |
+|---|---|---|---|---|
+| The driver at 1,500 a second | 1,289, 1,112, 1,242 | 748, 675, 674 | **0.54** | 0.5 |
+| At 6,000 | 554, 549, 577 | 396, 374, 387 | **0.70** | 0.5 |
+| Full, checks a second | 10,937, 12,466, 12,788 | 14,498, 14,876, 14,448 | **1.16** | 1.5 |
+| Full, cost | 357, 312, 305 | 259, 250, 259 | 0.83 | |
+| 1,000 verifiers, at 1,500 | 1,351, 1,327, 1,298 | 837, 674, 814 | **1.21** times 400's; 1.12, 1.00 and 1.21 by run | 1.1 |
+| At 6,000 | 561, 563, 551 | 412, 394, 399 | 1.03 times 400's | 1.1 |
+| Full, cost | 313, 274, 298 | 284, 267, 268 | 1.03 times 400's | 1.1 |
+| Full, checks a second | 12,470, 14,343, 13,104 | 13,300, 14,102, 13,854 | **1.06** | |
+| `gameday --scale 0.25 --seconds 25`, coordinators | 1,141, 1,162, 1,147 | 901, 842, 882 | **0.77** | 0.6 |
+| Its hinted provable checks confirmed, % | 98.4, 99.3, 99.1 | 99.2, 99.2, 99.0 | | As many |
+| Its wait at p50, ms | 45.9, 29.6, 33.5 | 36.4, 34.4, 38.2 | | |
+| At p99 | 96.0, 63.2, 70.0 | 69.0, 66.5, 73.5 | | |
+
+0.7.0 served more with 1,000 verifiers than with 400, which only the drivers' different cores can explain. So the full rate's gain is uncertain by a tenth, and so is the cost of a larger fleet.
+
+The price is time. At 1,500 a second an ask's median wait rose from 0.4 to 2.7 ms, and a submission's from 9.4 to 15.0. At 6,000 they rose from 0.7 to 4.4, and from 12.3 to 17.5.
+When full, the two together fell from 62 to 49 ms.
+
+## The design
+
+`queue` runs the stages in `turn.go`. Below about 400 checks a second a turn begins as soon as there is work, and above that every 3 ms. A line with more than a batch begins another turn at once, on another core.
+
+**Readers stay goroutines.** The trial ran each stream's reader as a coroutine inside the turn, where a first authorization, a close frame or a flood of tiny calls would hold up everybody.
+Here a busy socket's goroutine waits at a gate, which opens just before the turn, and the last reader to finish begins it. If one hangs, the next tick does. That should cost two or three wakings a turn\*, or 1.5% at 1,500 a second.
+The coroutines were not built again, so that is no measurement. A stream that brings nothing for 8 turns waits on its socket again, with its timeout. In fake time and for plain requests only the lines wait.
+
+Streams are quietened by `SO_RCVLOWAT`. UDP has nothing like it, so the roll calls' socket leaves Go's poller, and an idle coordinator arms it for one event in an epoll set of its own.
+Lost calls are looked for just after the answers were read, since an answer that lies in the socket would seem lost.
+
+A check with a large border runs the same stage functions as a batch of one, so its own path and the `onCore` argument of three functions are gone.
+
+## What each change gains
+
+One build with the settings in its environment (fd873d77) ran four variants at a time on the quiet cores, three times. It has no other trim. Hosts took 0 to 2% in the first two runs, and up to 21% in the third.
+
+| Variant | 1,500 a second | 6,000 | Full | Ask and submission at 1,500, p50 ms |
+|---|---|---|---|---|
+| Before | 1,227, 1,310, 1,277 | 582, 568, 565 | 397, 380, 371 | 10.3 |
+| A period of 2 ms | 857, 845, 927 | 494, 499, 491 | 379, 362, 365 | 14.3 |
+| **3 ms** | 776, 735, 833 | 482, 486, 486 | 362, 362, 379 | 16.6 |
+| 4 ms | 711, 699, 758 | 449, 449, 469 | 356, 337, 362 | 18.6 |
+| 3 ms, and signing waits for a turn too | 746, 723, 763 | 467, 440, 480 | 359, 330, 375 | 18.3 |
+| 3 ms, and **judging waits a turn** | 788, 785, 819 | 454, 453, 481 | 345, 367, 376 | 16.7 |
+| 3 ms, and **batches of 128** in place of 64 | 770, 760, 810 | 488, 472, 489 | 334, 323, 358 | 16.3 |
+| 3 ms, and huge pages for the heap | 760, 790, 827 | 472, 474, 474 | 382, 379, 369 | 16.7 |
+
+4 ms would come near half at 1,500 a second, but `three-sites` has only 6 ms to spare. With 3 ms that build's p99 there was 104.4, 99.2 and 100.5.
+The ledger's reply is already a batch, so signing it at once buys 2 ms for about 4%, half the price of a shorter period.
+
+| Trim | By itself | How it was measured |
+|---|---|---|
+| JSON by generated code | From 9.4% of the profile to 4.2% | One profile each, when full or nearly |
+| A second look is aimed once, judging waits a turn, and a spare's doubt is heeded every 16 s | 2% at 1,500 a second and 4% at 3,000, **together** | Both builds at once on the same cores: 657 and 632 against 628 and 629, and 483 and 498 against 465 and 475 |
+| A batch is cut to what has lately taken 16 ms | Nothing. It keeps dear borders from holding a core for three times as long as before | A test in fake time |
+| Each verifier's place is worked out once, for the search for outliers | Under 1.6%, which was that whole search with 1,000 verifiers | Not measured after |
+
+The JSON is generated by a program of ours, since it must give the library's bytes and keep its strictness. No faster library was tried. A change to the API's types stops the build until the code is generated again.
+
+## Wrong guesses and failures
+
+- **Huge pages** were meant to spare cold cores their page walks, and gave nothing. The guest's pages may lie in small ones of the host.
+- **The collector** needed no work. The trials' 6% came from a baseline of `GOGC=100`, and the program already sets 400. Marking is 0.7% of the profile.
+- **Heartbeats on a common 100 ms grid** gave 2% in the driver, which is noise: 638 and 655 against 627 and 636. Its stand-ins start together and their beats have no distance, so it cannot show this lever. It was not kept.
+- **The first profiles lied.** With a period of 4 ms and a kernel tick of 250 Hz, Go's profiler saw the same phase of every turn, and gave signing 2.5%. `perf record -e cpu-clock` did not.
+- **The trials' full rate was expected to carry over.** But two fifths of their gain came from `xs`, which was ruled out, and from dealing regions, which the driver does not do. The rest gave 0.87, and this gives 0.83.
+
+## Faults
+
+One run each on seven crowded cores, so at a small scale. All four promises held in every run, and no cheater passed.
+
+| Scenario | Missed in a million, 0.7.0 and turns | Coordinators' cost | p99, ms |
+|---|---|---|---|
+| `failover --scale 0.3`, with 16,500 in flight | 28,249; 27,201 | 1,066; 830 | Outside faults, over flight: 48; 33 |
+| `pauses --scale 0.12` | 0; 0 | 921; 688 | 153; 154 |
+| `pauses --scale 0.08 --single-asks --unbatched`: plain requests at 375 a second for each coordinator | 0; 0 | 1,419; 1,220 | 178; 171 |
+| `greedy-tenant --scale 0.04 --seconds 84` | 0; 0 | 2,609; 2,770 | 79; **102** |
+
+In that `failover` 92.5% of the hinted provable checks were confirmed, against 96.7%. The machine's other work differed, and `gameday` on quiet cores shows no such loss. But challenges now leave in clumps, which a verifier that is nearly full may feel.
+`pauses` at its full 14,000 a second overloaded those cores, lab and all, and missed 95%. The promises held there too.
+
+## What stands in the way
+
+One profile each, by `perf`, with the generated JSON, on the crowded machine:
+
+| Share, % | 1,500 a second: 815 µs | Full: 327 µs |
+|---|---|---|
+| Reports' signatures: the sum; the square roots and hashes | 14; 5 | 16; 11 |
+| The verdict's signature | 3.5 | 7 |
+| The judge | 5 | 10 |
+| Picking and aiming | 4.5 | 9 |
+| The rest of asks, opening and signing | 15 | 21 |
+| Roll calls | 8 | 6 |
+| Reading streams | 6 | 3 |
+| The ledger's client, and the mark's sync | 9 | 2 |
+| Heartbeats and route tests | 6 | 2\* |
+| The scheduler | 9 | 1\* |
+| All else | 15 | 12 |
+
+- **When full, no one part is left.** Curves and their hashes are 36%, all inside the library, and the judge's results are fixed. 1.5 times the rate needs a further 23% off, which is nearly as much as all picking, roll calls, streams and the judge's figures together.
+  The library changes to Pippenger's method too early for 128-bit weights, but a count of its additions says that choosing better would give 1.5%\*. The real lever is fewer square roots or fewer signatures: [both were turned down](#what-they-risk-and-what-was-turned-down).
+- **Half at 6,000 a second is 277, about what a full coordinator costs.** That needs full batches at a third of the load, and so a period of 10 ms or more\*.
+- **At a light load the rest is waking, and cold caches.** A turn still takes about 24 wakings. On one core the same build cost 607 and 567, against 703 and 675 on four, so lowering `GOMAXPROCS` while the load is light could give 15%. An ask's p99 rose from 6 to 16 ms.
+- **Heartbeats are the next lever in a real cluster.** In `three-sites --scale 0.1`, six coordinators took 4.4 cores and the busiest 1.3, so those with few checks take about 0.4 each\*. Reading beats in turns would put up to 3 ms of noise
+  into the search for slow clocks, unless each had the kernel's stamp. Until then the cure is fewer coordinators.
+
+## A model's trials of 0.7.0
+
+These were made with throwaway patches and an early form of the driver.
+
+### The problem
 
 Two rounds of trimming did not move the coordinators' 900 µs a check. The whole lab could not fill a coordinator, so the trials gave one real coordinator four cores of a crowded Xeon,
 a real replica, 400 stand-in verifiers at their distances, new subjects and 5.3 reports a check. Variants alternated. The machine's speed moved by a third, so trust the ratios.
@@ -32,7 +150,7 @@ The steps were these.
 4. **Regions dealt to coordinators,** as a client's preference. Batches then share keys, and roll calls fall from 3.7 to 2.3 a check. The driver only emulated this, and it may cost the nearest zone.
 5. **`xs`:** provers send each signature's x, which saves a square root. It needed an `unsafe` cast.
 
-## The split and the roofline
+### The split and the roofline
 
 | One profile each | 0.7.0, 1,500 | 6,000 | Full | Design, 16,000 | Floor\* |
 |---|---|---|---|---|---|
@@ -57,7 +175,7 @@ Checking a signature takes 23 in one check's batch, 17 in eight checks' and 12 i
 An idle coordinator takes 0.13 cores with 400 verifiers and 0.25 with 1,000, which at 10,000 a second is 3 and 10 µs. With 1,000, separate runs cost 277, 218 and 266, against 261, 236 and 254.
 The third was full, and refused 1,416 asks.
 
-## Each lever
+### Each lever
 
 Ratios are medians of eight paired rounds. Under 4% is noise.
 
@@ -82,7 +200,7 @@ In the whole lab, on 32 cores of their own and in turn, `gameday --scale 0.25 --
 | 0.7.0 | 1,203, 1,218, 1,252 | 459, 524, 544 | 334, 78, 77 |
 | The prototype | 919, 941, 927 | 490, 462, 498 | 70, 113, 68 |
 
-## What they risk, and what was turned down
+### What they risk, and what was turned down
 
 The order of calling, judging, saving and signing did not change. With steps 1 and 3 the outside check's `three` held all four promises, and the driver found no wrong verdict.
 
@@ -103,7 +221,7 @@ The order of calling, judging, saving and signing did not change. With steps 1 a
 | A binary stream; no allocation | 5\*; 13\* | Little is left |
 | Timer slack of 1 ms | 2% | Longer waits |
 
-## The driver
+### The driver
 
 `regionlab coordinator` ([how to use it](../docs/lab/studies.md#a-coordinator)) differs from the trials' form in three ways. Each program gets a cluster of its own, since in a shared one the
 earlier release would keep the later one's formats off. A refused check waits 100 ms before another takes its place: without that, a first run on crowded cores
