@@ -89,9 +89,12 @@ func (w *writer) number(f float64) {
 
 func (w *writer) time(t time.Time) {
 	b, err := t.AppendText(append(w.b, '"'))
-	if w.declined = w.declined || err != nil; err == nil {
-		w.b = append(b, '"')
+	if err != nil {
+		w.declined = true
+		return
 	}
+	w.b = b
+	w.raw(`"`)
 }
 
 // other is for a type that has no generated writer.
