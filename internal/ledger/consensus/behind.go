@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -46,4 +48,18 @@ func (n *Node) Behind() (names []string) {
 		}
 	}
 	return names
+}
+
+// blocksAMajority reports whether this leader has long been unable to commit, while enough other voters work to do so without it.
+// Those that it reaches stay loyal, and Raft is content, though a disk among them hangs.
+func (n *Node) blocksAMajority() bool {
+	if n.ticks < n.ledAt+slowTicks || n.commit >= n.ago(slowTicks).last {
+		return false
+	}
+	working := slices.DeleteFunc(n.active(), func(name string) bool { return name == n.cfg.Name || n.silence(name) >= vouchTicks })
+	reached := len(slices.DeleteFunc(slices.Clone(working), func(name string) bool { return !n.sees(name) }))
+	if !n.stalled() {
+		reached++
+	}
+	return reached < n.membership.Quorum() && len(working) >= n.membership.Quorum()
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +29,25 @@ func TestTheLeaderNamesAFollowerThatItCannotCommitWith(t *testing.T) {
 		s.run(behindTicks)
 		require.Empty(t, m[0].node.Behind(), name)
 	}
+}
+
+// A disk that hangs does not keep its replica from answering heartbeats, so Raft sees a majority.
+func TestALeaderThatCannotCommitMakesWayForAMajorityThatCan(t *testing.T) {
+	for _, c := range []struct{ replicas, hung int }{{3, 0}, {5, 0}, {5, 1}} {
+		s, m := serving(t, c.replicas, suspending)
+		unreached := m[c.replicas/2+1:]
+		s.hears = func(from, to *machine) bool { return from != m[0] || !slices.Contains(unreached, to) }
+		m[c.hung].slowness = 1 << 30
+		require.True(t, s.commits(suspendedWithin), "%v: %s", c, s)
+		require.NoError(t, s.violation)
+	}
+}
+
+func TestALeaderThatCannotCommitServesReadsIfNobodyElseCould(t *testing.T) {
+	s, m := serving(t, 5, suspending)
+	for _, hung := range m[2:] {
+		hung.slowness = 1 << 30
+	}
+	require.False(t, s.commits(resumesWithin))
+	require.Same(t, m[0], s.leader())
 }

@@ -161,6 +161,11 @@ func (n *Node) tickElection() {
 // votingDelay is what distance and slow disks add to an election. A vote waits for the write before it, and takes three syncs.
 func (n *Node) votingDelay() int { return 3*n.roundTripTicks + 4*n.election.writeTicks }
 
+// hangs reports whether this replica's vote would come too late for any election. Its pre-vote would only let a candidate waste a term.
+func (n *Node) hangs() bool {
+	return n.stalled() && n.ticks-n.disk.movedAt > int(longestWrite/TickEvery)
+}
+
 // noteTerm gives an election that has just begun the time to finish.
 func (n *Node) noteTerm() {
 	n.campaignSoon()
@@ -235,7 +240,7 @@ func (n *Node) startFrom(name string, last entry.Position) {
 }
 
 func (n *Node) tickLeader() {
-	if n.outdated() {
+	if n.outdated() || n.blocksAMajority() {
 		n.raiseTerm(n.state.Term + 1)
 		return
 	}
