@@ -20,8 +20,9 @@ const (
 	MaxRegions = 64
 	// MaxBatch is the most asks or submissions in one request.
 	MaxBatch = 64
-	// An ask's patience counts in whole steps of MinPatienceMs.
-	MinPatienceMs, MaxPatienceMs = 100, 2000
+	// MinPatienceMs is also the step in which an ask's patience counts.
+	MinPatienceMs = 100
+	MaxPatienceMs = 2000
 	// MaxTCPGapMs is the widest limit on the gap.
 	MaxTCPGapMs = 10_000
 )

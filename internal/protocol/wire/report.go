@@ -128,11 +128,12 @@ func (r Report) AppendSignedOver(b []byte, challenge ChallengeID, subject sig.Pu
 func (r Report) appendBody(b []byte) []byte {
 	micros := (min(max(r.RTT, 0), MaxRTT) + time.Microsecond - 1) / time.Microsecond
 	version := byte(Version)
-	if r.Data && r.Limit >= time.Microsecond {
+	switch {
+	case r.Data && r.Limit >= time.Microsecond:
 		version = CountVersion
-	} else if r.Data {
+	case r.Data:
 		version = DataVersion
-	} else if r.TCP >= time.Microsecond {
+	case r.TCP >= time.Microsecond:
 		version = TCPVersion
 	}
 	b = binary.BigEndian.AppendUint64(append(b, version, byte(r.Status)), r.Run)
