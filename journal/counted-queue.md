@@ -55,7 +55,7 @@ After a fall it served what 0.7.0 did once that had settled: about 480 a second,
 The sixth row is the wait of 2 to 4 s that `hot-five` showed on short cores, so the product alone can cause it. The old bank let a queue under a load that had fitted stand for a second, and cut slowly. The median wait under that limit is now longer: 235 ms, against 146.
 The last row is a collapse in both designs. Clients submit again after 1.5 s, and the repeats take the core.
 
-`zone-returns`, `thin-ledger` at a quarter, `overload` at a tenth, `failover` at 0.15 and the drill `rush` kept every promise. The middle three filled the three cores, so they say nothing of refusals.
+`zone-returns`, `thin-ledger` at a quarter, `overload` at a tenth, `failover` at 0.15 and the drill `rush` kept every promise. The middle three filled the three cores, so they say nothing of refusals. `failover` at 0.05 had none.
 On eight machines, with other changes of that day, the leap to 100,000 a second had no refusal, and 186,000 of 200,000 were saved.
 
 ## What failed
@@ -65,6 +65,7 @@ On eight machines, with other changes of that day, the leap to 100,000 a second 
 | The budget can follow the last 200 ms of service | When a route grew, service came in bursts a round trip apart, and the budget swung between 46 and 4,400. Under a limit it now follows a smoothed capacity |
 | A wait that holds still under a limit is a delay | So does the queue that the budget aims for. The floor climbed by 20 ms at a time, to 176 |
 | Dummies may use the whole window of saves | On a thin link each rehearsal caused an election, and the next leader began again. They now add about 40 ms at most |
+| The last round trip is the route | It may hold a queue. With two seeds of three, a later rehearsal began with a burst, the lead moved again and again, and checks waited 18 s. The room for dummies now opens slowly, and six seeds pass. The runs above were before that |
 | The highest recent rate is the capacity | On a link that drops packets, answers come in bursts. It read 1,274 for 480, and p50 was 221 ms. With a longer mean there, 68 |
 | A starved ledger needs a longer queue, of up to 500 ms (73de8af7) | The simulation served no more, and its longest waits were 1.4 to 2.3 s, against under 1 s in five seeds and 2.1 s in one. It also failed four other tests |
 
@@ -87,6 +88,7 @@ They also show two risks in the trial, which did so every 8 s whatever the path.
 ## What stands in the way
 
 - A fall must be told from an opening window, which takes half a second. What is admitted meanwhile waits over 3 s after a fall to a tenth.
+- Three tests are near their limits, and fail with other seeds. With 9% to spare, a failover's backlog had up to 2% refused with seeds 1 to 3. With seed 1 a pause's backlog stood at 491 ms, and with seed 2 a starved coordinator's checks waited 3.04 s.
 - A dummy has a save's bytes, and not its cost of applying. A ledger that is bound by CPU will be overrated until real saves queue. That was not measured.
 - A host that gives a coordinator's cores to others is not seen until work queues. The time that its threads wait to run would show it sooner.
 - Admission's own CPU was left nearly alone: an ask takes 0.5 µs in `BenchmarkAdmitAndPlace`. In the profile of `herd` it was about 6% of a coordinator, half of that in looking for verifiers with room, and sending saves 1%.

@@ -15,6 +15,7 @@ func TestSeedsThatShowedFlaws(t *testing.T) {
 		{"a full verifier gets another burst", 24, TestTooManyServersToServeAtOnceAreSpreadOut},
 		{"a verifier is held at its brink", 3, TestAFloodFromIdleIsHeldWithinASecond},
 		{"a modest tenant keeps a queue standing", 91, TestTwoFloodsShareAlike},
+		{"a later rehearsal begins with a burst", 3, TestARushOfSlowProversIsHeldToWhatCanBeServed},
 	} {
 		*otherSeed = c.seed
 		t.Run(c.flaw, c.test)
