@@ -265,3 +265,29 @@ func TestCatchingUpGivesWayWhileTheFeedersLinkHasAQueue(t *testing.T) {
 	congested = false
 	require.LessOrEqual(t, add(60), 1)
 }
+
+// After a force the leader may have other entries than a follower has committed, and its probes are empty.
+func TestAFollowerAcknowledgesOnlyWhatItHasCompared(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	s.carried(m[0], 10)
+	s.run(2 * heartbeatTicks)
+	leader, follower, log := m[0].node, m[1].node, m[1].disk.entries
+	end, term := follower.commit, leader.state.Term
+	acknowledged := func(after uint64, entries ...*raftpb.Entry) (index uint64) {
+		follower.Receive(m[0].name, Message{token: leader.peer(m[1].name).got, raft: &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: &leader.id, To: &follower.id, Term: &term, Index: &after, LogTerm: &term, Entries: entries,
+		}})
+		for _, w := range follower.Output().Writes {
+			follower.Done(w.Receipt)
+		}
+		for _, answer := range follower.Output().Messages {
+			index = answer.raft.GetIndex()
+		}
+		return index
+	}
+	require.Equal(t, end-4, acknowledged(end-4))
+	require.Equal(t, end-2, acknowledged(end-4, log[end-4:end-2]...))
+	require.Equal(t, end+1, acknowledged(end-1, log[end-1], &raftpb.Entry{Term: &term, Index: new(end + 1)}), "a new route repeats some entries")
+	follower.applied = end - 3
+	require.Zero(t, acknowledged(end-1, &raftpb.Entry{Term: new(term - 1), Index: &end}), "it has yet to apply its own")
+}

@@ -16,6 +16,7 @@
 //   - commitUpTo steps a MsgHeartbeat from the phantom, to move the commit index.
 //   - startFrom steps a MsgAppResp that refuses the new leader's first append, as the follower is about to.
 //   - storage.Entries returns a blank in place of an applied entry, which sendRaft takes out of the append.
+//   - stepAppend cuts committed entries off an append, and lowers the answer to what that had.
 //   - Streams send entries that Raft has not composed, and it takes the acknowledgements.
 //   - callToLead sends a MsgTimeoutNow to a follower that Raft does not know to have the whole log.
 //   - forgetProgress removes a follower and adds it again, to lower what it is known to hold.
@@ -181,6 +182,8 @@ type Node struct {
 	growth    growth
 	source    source
 	chain     chain
+	// comparedUpTo is set while Raft takes an append that repeats committed entries.
+	comparedUpTo *uint64
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.

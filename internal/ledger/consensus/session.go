@@ -191,7 +191,7 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 				return
 			}
 		}
-		n.step(m.raft)
+		n.stepAppend(m.raft)
 		n.noteLeadersEntries(p, m.raft)
 	case raftpb.MsgSnap:
 		n.hearOffer(p, m.raft)

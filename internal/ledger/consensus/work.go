@@ -173,6 +173,7 @@ func (n *Node) noteApplied(term uint64) {
 func (n *Node) write(m *raftpb.Message) {
 	w := Write{Entries: m.GetEntries()}
 	for _, response := range m.GetResponses() {
+		n.limitToCompared(response)
 		if response.GetType() == raftpb.MsgPreVoteResp && !n.hangs() {
 			n.respond(response) // it promises nothing, and behind a slow disk it would miss its round
 		} else {
