@@ -119,6 +119,8 @@ func (n *Node) link(followers []follower) {
 		needed := i < n.membership.Quorum()-1
 		cost := func(f follower) time.Duration {
 			switch {
+			case n.lags(f.peer): // It was on the slower branch.
+				return 2*unknownDistance + f.distance
 			case last == nil:
 				return n.distance(n.cfg.Name, f.name, f.route.feeder == nil)
 			case needed:

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -167,6 +168,17 @@ func TestAFeederKeepsNoDeadLeaderAlive(t *testing.T) {
 	s.deliver()
 	m[0].frozen, m[1].frozen = true, true
 	require.True(t, s.until(leastLease+3*turnTicks, func() bool { return s.leader() != m[0] && s.leader() != nil }), "%s", s)
+}
+
+func TestAChainBeginsWithTheBranchThatIsAhead(t *testing.T) {
+	for slow := 1; slow <= 2; slow++ {
+		s, m := serving(t, 3, Config{})
+		s.run(openingTicks)
+		s.blocked = func(_, to string, sent Message) bool { return to == m[slow].name && sent.Appends() }
+		s.carried(m[0], 2*lagTicks)
+		m[0].node.chain.heavyUntil, m[0].node.chain.full.until = math.MaxInt, math.MaxInt
+		require.Zero(t, s.longestWait(m[0], lagTicks))
+	}
 }
 
 func TestAFollowerLeavesAFeederWhoseLinkIsTooThin(t *testing.T) {

@@ -76,6 +76,8 @@ func (c Candidate) String() string { return "{" + c.Name + " " + c.Cost.String()
 
 // Rank returns the replicas that could lead, the best first.
 func (n Network) Rank() (ranked []Candidate) {
+	leader := n.Replicas[n.Leader]
+	rescue := n.Starved(leader) && n.Queue >= starvedQueue
 	for name, r := range n.Replicas {
 		if commit, ok := n.Commit(r); ok && r.Fit {
 			c := Candidate{Name: name, Cost: commit + n.reach(name), Sync: r.Sync, Election: electionWrites * max(r.Sync, n.QuorumSync())}
@@ -83,8 +85,10 @@ func (n Network) Rank() (ranked []Candidate) {
 				c.Cost -= preference
 			}
 			switch {
-			case n.Starved(r) && (name != n.Leader || n.Queue >= starvedQueue):
+			case n.Starved(r) && (name != n.Leader || rescue):
 				c.Cost += starvedPenalty
+			case rescue: // Its neighbour may be nearly as slow, so speed counts for more than distance.
+				c.Cost += starvedPenalty * r.Apply / leader.Apply / starvedBy
 			case name == n.Leader:
 				c.Cost -= min(n.Queue, longestQueue)
 			}

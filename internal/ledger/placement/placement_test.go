@@ -75,6 +75,11 @@ func TestAStarvedLeaderGivesWayOnlyOnceSavesWaitAndOthersAreQuicker(t *testing.T
 			n.Replicas[replica] = r
 		}
 		assert.Equal(t, c.best, n.Rank()[0].Name, name)
+		if neighbour := n.Replicas["e2"]; name == "starved" {
+			neighbour.Apply = 3900 * time.Nanosecond
+			n.Replicas["e2"] = neighbour
+			assert.Equal(t, "c1", n.Rank()[0].Name, "its neighbour is nearly as slow")
+		}
 	}
 }
 

@@ -9,7 +9,8 @@ const (
 	// A measurement takes at least applyWindow. It counts if it has applyVerdicts, since fewer mostly measure cold caches.
 	applyWindow   = 500 * time.Millisecond
 	applyVerdicts = 1500
-	// A replica that was too slow to lead says so for slowMemory, since it may look well with less to do.
+	// A replica that was too slow to lead announces twice that time for slowMemory, since it may look well with less to do,
+	// and the others may look worse for a moment.
 	slowMemory = time.Minute
 )
 
@@ -50,5 +51,5 @@ func (t *applyTimer) each(now time.Time) time.Duration {
 func (t *applyTimer) hold(now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held, t.heldUntil = t.last, now.Add(slowMemory)
+	t.held, t.heldUntil = 2*t.last, now.Add(slowMemory)
 }
