@@ -32,6 +32,7 @@ type chain struct {
 	// Branches are kept while the first stands, and not tried while the second does.
 	branches, full stand
 	relief         stand // see relieve
+	blamedUntil    int   // see watchFed
 	// suspect was first in the chain and kept up, when the branches were last tried.
 	suspect *peer
 }

@@ -55,6 +55,9 @@ type route struct {
 	lag      uint64
 	laggedAt int
 	falling  bool
+	// leftFeeder got it no further than leftAt.
+	leftFeeder *peer
+	leftAt     uint64
 	// moved is the time in which it gets no second feeder demoted.
 	moved stand
 
@@ -211,11 +214,18 @@ func (n *Node) tickRoutes() {
 
 // watchFed takes over from a feeder that does not get its follower any further.
 func (n *Node) watchFed(p *peer) {
-	switch r := &p.route; {
+	r := &p.route
+	// If the leader does get it further, the feeder was at fault. Only one is blamed at a time, since it may be that none can reach it.
+	if r.leftFeeder != nil && n.ticks < r.unfedUntil && r.match > r.leftAt && n.ticks >= n.chain.blamedUntil {
+		n.demote(r.leftFeeder, mostStandTicks)
+		r.leftFeeder, n.chain.blamedUntil = nil, n.ticks+mostStandTicks
+	}
+	switch {
 	case !n.feeds(p) || !r.matched || r.match >= n.last.Index || n.ticks >= p.silentAt:
 		r.movedAt = n.ticks
 	case n.ticks > r.movedAt+slowTicks:
 		r.unfedUntil = n.ticks + unfedTicks
+		r.leftFeeder, r.leftAt = r.feeder, r.match
 	}
 }
 
