@@ -219,6 +219,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [The herd](herd.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The ledger on eight machines](ledger-on-machines.md)
+- [Five small verifiers on separate machines](hot-five-on-machines.md)
 - [A second reading of the ledger's last changes before 0.6.0](review-release-ledger.md)
 - [Speed beside 0.5.1](performance-0.6.0.md)
 - Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md),

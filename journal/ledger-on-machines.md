@@ -43,8 +43,3 @@ d51c2012, on other machines again. Over the set, hosts took 32, 10, 11, 16 and 3
 | 200,000 with no fault | 56% | 164,105 | 299,902, with 141,836 saved a second | | | 725 | | 875 |
 
 In the second run the lead moved three times between the two replicas of one zone, before any fault.
-
-## Five small verifiers
-
-One machine with 32 cores is 87% busy with `hot-five-small`, and the lab's links then run late. Does it meet its marks when the lab has room? That takes a machine for each verifier and its delay lines,
-four for the load, and three for a coordinator and a replica each.
