@@ -3,13 +3,14 @@ package coordinator
 // A full verifier may leave answers for the judge to check, if the pass allows it. See journal/small-verifiers.md.
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
-	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 )
@@ -57,14 +58,18 @@ func (c *Coordinator) limited() bool {
 	return c.admission.Load(admit.CoordinatorBusy).Budget > 0 || c.admission.Load(admit.LedgerBusy).Budget > 0
 }
 
-// acceptCarried gives a record the format that its reports need.
-func (c *Coordinator) acceptCarried(rec *record.Record) error {
+// acceptCarried gives a record the format that its reports need. The challenge's coordinator may have heard of cluster version 4
+// first, so the ledger is asked. Before that version such a report is forged, and has a bad signature. Retry-later would let any
+// prover have its tenant's client give up on every coordinator.
+func (c *Coordinator) acceptCarried(ctx context.Context, rec *record.Record) error {
 	if !rec.HasUnchecked() || isServer(rec.Challenge.Context) {
 		return nil
 	}
-	if !record.CarryFeature.On(c.Catalog.Snapshot().Version()) { // The challenge's coordinator may have heard of it first.
-		return web.Unavailable("a report carries its answers, which needs cluster version 4")
-	}
-	rec.UseCarriedFormat()
-	return nil
+	return c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {
+		on := record.CarryFeature.On(snapshot.Version())
+		if on {
+			rec.UseCarriedFormat()
+		}
+		return on
+	})
 }

@@ -45,9 +45,14 @@ func TestCarryingBeginsWithClusterVersion4(t *testing.T) {
 		r := newRigOn(t, store)
 		allowed, early := r.carried("", false)
 		assert.False(t, allowed)
-		r.requireUnavailable(early)
+		forged := r.submit(early) // Retry-later would have the tenant's client give up on every coordinator in turn.
+		assert.Equal(t, []any{api.Inconclusive, api.CurrentRule}, []any{forged.Outcome, forged.Rule})
+		assert.Equal(t, api.DiscardBadSignature, forged.Evidence.Measurements[0].Reason)
 
+		_, elsewhere := r.carried("", false)
 		store.Finish()
+		require.Equal(t, version.V3, r.Catalog.Snapshot().Version())
+		assert.Equal(t, api.Confirmed, r.submit(elsewhere).Outcome, "another coordinator may have heard of the version first")
 		allowed, honest := r.carried("", false)
 		assert.True(t, allowed)
 		verdict := r.submit(honest)

@@ -31,7 +31,7 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 		return gathered{}, api.Refuse(api.CodeBadReport, "%v", err)
 	}
 	rec.UseNewestFormat()
-	if err := c.acceptCarried(rec); err != nil {
+	if err := c.acceptCarried(ctx, rec); err != nil {
 		return gathered{}, err
 	}
 	shape, err := c.Catalog.Shape(ctx, terms.Tenant, catalog.ShapeID(terms.RegionHash))
