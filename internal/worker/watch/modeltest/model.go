@@ -187,7 +187,7 @@ func (h History) sampling(nowMs int64) (s Sampling, known bool) {
 	}
 	for _, c := range h.Checks {
 		switch {
-		case !counts(first.slotStart(c.MomentMs)) || !h.inForce(c):
+		case !counts(first.slotStart(c.MomentMs)) || !h.inForce(c) || h.overtaken(c):
 		case h.clean(c):
 			s.Clean++
 		default:
@@ -207,18 +207,24 @@ func (h History) clean(c Check) bool {
 	for last > 0 && versions[last].Border != versions[last-1].Border {
 		last--
 	}
-	return !c.Slow && versions[last].slotStart(c.MomentMs) >= versions[last].FromMs && h.until(c.AtMs-1).witnessed(c.Asked.Site)
+	startMs := versions[last].slotStart(c.MomentMs)
+	return !c.Slow && startMs >= versions[last].FromMs && h.until(c.AtMs-1).witnessed(c.Asked.Site, startMs)
 }
 
-// witnessed reports whether a slot was confirmed at a site before it ended, and the server has been neither confirmed nor removed
+// witnessed reports whether a slot was confirmed at a site before a time, and the server has been neither confirmed nor removed
 // at another since.
-func (h History) witnessed(site int) bool {
+func (h History) witnessed(site int, beforeMs int64) bool {
 	named, found := h.last(func(c Check) bool {
-		terms := h.termsAt(c.AtMs)
-		return c.MomentMs != 0 && terms.Site == site && terms.slotStart(c.AtMs) <= c.MomentMs && h.confirms(c)
+		return c.MomentMs != 0 && c.AtMs < beforeMs && h.termsAt(c.AtMs).Site == site && h.confirms(c)
 	})
 	return found && !slices.ContainsFunc(h.after(named.AtMs), func(c Check) bool { return c.Asked.Site != site && h.confirms(c) }) &&
 		!slices.ContainsFunc(h.since(named.AtMs), func(v Version) bool { return v.Removed && v.Site != site })
+}
+
+// overtaken reports whether a check's slot had begun when an earlier one was the first to be confirmed. The slots never change.
+func (h History) overtaken(c Check) bool {
+	first := slices.IndexFunc(h.Checks, h.confirms)
+	return first >= 0 && h.Checks[first].AtMs < c.AtMs && h.now().slotStart(c.MomentMs) <= h.Checks[first].AtMs
 }
 
 // sameSlots reports whether it has data, and nothing but its border has ever changed.
@@ -248,10 +254,12 @@ func (h History) slowData() answer {
 				add(slowPoints)
 			}
 		}
-		nextMs = startMs + terms.SlotMs
-		witnessed = witnessed || h.confirms(c)
+		nextMs = max(nextMs, startMs+terms.SlotMs)
+		if !witnessed && h.confirms(c) {
+			witnessed, nextMs = true, terms.slotStart(c.AtMs)+terms.SlotMs
+		}
 		switch {
-		case c.Result == LetDown, !witnessed, h.troubled(startMs, c.MomentMs):
+		case c.Result == LetDown, !witnessed, h.overtaken(c), h.troubled(startMs, c.MomentMs):
 		case c.Slow:
 			add(slowPoints)
 		default:

@@ -44,16 +44,21 @@ func (a *Answers) cleanBy(witnesses Witnesses) bool {
 	return slices.Contains(a.slowAt(witnesses), 0)
 }
 
-// witnessesAfter returns those that a CONFIRMED leaves. One that comes after its slot has ended names none, since the host may
-// have held it until it had seen the next slot's reports.
-func (s *Server) witnessesAfter(slot *Answers) Witnesses {
-	if slot == nil || slot.Anchors == (Witnesses{}) {
-		return s.witnesses()
+// nameWitnesses takes in the slot of a CONFIRMED, which may be nil. One that comes after its slot has ended replaces no witnesses,
+// since the host may have held it until it had seen the next slot's reports. It still names the first, or a host that is always
+// late would never miss a slot. The slots that have begun by then get no verdict.
+func (s *Server) nameWitnesses(slot *Answers) {
+	score := &s.Score
+	if score.Witnesses = s.witnesses(); slot == nil || slot.Anchors == (Witnesses{}) {
+		return
 	}
-	if slots := s.Terms.Slots(); slots.At(s.AtMs) > slots.At(slot.MomentMs) {
-		return s.witnesses()
+	slots := s.Terms.Slots()
+	switch open := slots.At(s.AtMs); {
+	case open <= slots.At(slot.MomentMs):
+		score.Witnesses = slot.Anchors
+	case score.Witnesses == Witnesses{}:
+		score.Witnesses, score.DoneMs = slot.Anchors, max(score.DoneMs, slots.Start(open+1))
 	}
-	return slot.Anchors
 }
 
 // An AnsweredSlot has had its verdict, under the terms that it began with.

@@ -19,7 +19,7 @@ const (
 //
 // Invariant: no slot is scored twice.
 type Score struct {
-	// Witnesses are the best anchors of its last timely confirmation. They are fixed before the next slot, so that a host cannot
+	// Witnesses are the best anchors of its last timely confirmation, or else of its first. They are fixed before the next slot, so that a host cannot
 	// submit whichever reports were lucky. Without any, no slot is missed.
 	Witnesses Witnesses `json:"witnesses,omitzero"`
 	// DoneMs is the end of the last slot that was dealt with, or 0 if its slots have not begun.

@@ -26,10 +26,14 @@ type watched struct {
 	slot *AnsweredSlot
 }
 
-func newWatched() *watched {
+func newUnconfirmed() *watched {
 	terms := denver
 	terms.Data = "data"
-	w := &watched{Server: New(terms, 1), now: 1000}
+	return &watched{Server: New(terms, 1), now: 1000}
+}
+
+func newWatched() *watched {
+	w := newUnconfirmed()
 	w.play(1, api.Confirmed, 0, 0, 0)
 	return w
 }
@@ -274,5 +278,32 @@ func TestTheChancesOfAFlag(t *testing.T) {
 		_, each := honest.flagged(day)
 		t.Logf("%s: %.2g false alarms a year in 9,000 servers", name, each*day*365*9000)
 		assert.Less(t, each*day*365*9000, 1.0, name)
+	}
+}
+
+// holdInto confirms the next slot with no slow answer, but only once so many more have begun.
+func (w *watched) holdInto(later int64) {
+	w.now++
+	slots := w.Terms.Slots()
+	answers := &Answers{MomentMs: slots.Start(w.now) + 3000, Slow: map[string]uint8{"a": 0, "b": 0}, Anchors: Witnesses{"a", "b"}}
+	w.Wait(slots.Start(w.now + later))
+	w.Take(&Verdict{Outcome: api.Confirmed, Asked: Asked{Enrolment: w.Terms.Enrolment, Data: w.Terms.Data}, Slot: answers}, w.outages())
+}
+
+func TestAHostThatAlwaysSubmitsLateCannotSkipItsUnluckySlots(t *testing.T) {
+	w := newUnconfirmed()
+	for range 10 {
+		w.holdInto(1)
+		w.now += 3
+	}
+	assert.True(t, w.Score.Flagged)
+}
+
+func TestALateFirstConfirmationNamesNoWitnessesForSlotsThatHaveBegun(t *testing.T) {
+	w := newUnconfirmed()
+	w.holdInto(2)
+	for _, clean := range []bool{false, false, true} {
+		w.play(1, api.Confirmed, 0, 0)
+		assert.Equal(t, clean, w.slot != nil && w.slot.Clean)
 	}
 }

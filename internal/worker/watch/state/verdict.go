@@ -153,7 +153,7 @@ func (s *Server) confirm(v *Verdict, clean bool) {
 		s.prove(ConfirmedAway)
 	}
 	s.Trips.confirm(&v.Findings, s.Site.Left != nil, s.Terms.IntervalMs)
-	s.Score.Witnesses = s.witnessesAfter(v.Slot)
+	s.nameWitnesses(v.Slot)
 	s.Site.Left = nil
 }
 
