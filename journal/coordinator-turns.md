@@ -89,6 +89,7 @@ One run each on seven crowded cores, so at a small scale. All four promises held
 | `pauses --scale 0.08 --single-asks --unbatched`: plain requests at 375 a second for each coordinator | 0; 0 | 1,419; 1,220 | 178; 171 |
 | `greedy-tenant --scale 0.04 --seconds 84` | 0; 0 | 2,609; 2,770 | 79; **102** |
 
+Two more runs of that `greedy-tenant` say only that the machine was full. With a load average over 100 on its 32 cores, turns missed 5,207 in a million. With both programs at once and one of up to 355, 0.7.0 missed 891,092 and turns 803,848.
 In that `failover` 92.5% of the hinted provable checks were confirmed, against 96.7%. The machine's other work differed, and `gameday` on quiet cores shows no such loss. But challenges now leave in clumps, which a verifier that is nearly full may feel.
 `pauses` at its full 14,000 a second overloaded those cores, lab and all, and missed 95%. The promises held there too.
 
