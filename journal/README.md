@@ -249,3 +249,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Clients spread checks by region and load](spreading-checks.md)
 - [Admission counts the queue, and rehearses the capacity](counted-queue.md)
 - [Evidence for ordinary bettors](ordinary-links.md)
+- [Faults that last, beside a majority that works](lasting-faults.md)

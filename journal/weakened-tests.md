@@ -52,3 +52,17 @@ The tests of statements and of consensus were left to other readers.
 | `make test`, and the order of steps and scenarios | Split into `test-crowded` and `test-quiet`. A scenario is judged in a second process, and the pool has 16 cores for 17 | Every test still runs, and each scenario keeps its cores. One test of a full link now has quiet cores, so it is easier to pass |
 | 19 tests of `internal/node`, and one of `client` | Fake time | The assertions are the same. They no longer meet the kernel's sockets, and work takes no time, so the two stops at once are less likely to overlap at every point |
 | Tests at cluster versions 1 and 2 | Deleted, or moved to version 3 or 4 | Each deleted one was of a deleted branch. One covered the guard against a finish that joins metros, which a stopped cluster now passes unchecked |
+
+Another second reader (a model) read the changes to the tests of consensus that came with the streams, the chain and the [suspended leader](suspended-leader.md).
+
+| Check | Change | Verdict |
+|---|---|---|
+| The ambush's check of each recovery | With three replicas, a run that forgot nothing owes no floor or term if another disk is lost while it asks | **Looser, and rightly.** No promise rests on that run's floor. A run that did forget is never excused, and five replicas are checked as before. It also excuses runs whose answers did not straddle the loss, and those are left to the check for lost entries |
+| Two scripts of a suspended leader | They hold back its first entry, since it no longer proposes its reinstatement | As strict for the new rule, which forbids more. Their proposals are now refused, so the entry at stake is that first one |
+| `TestALeaderWhoseSuspensionIsNotYetCommittedCountsNoEarlierRun` | It also requires that the suspension does not commit | Stricter |
+| `TestAnAnswerCarriesWhatSuspensionsDependOn` | One field fewer | The field is deleted |
+| The scripts of a half-copied log and of a recovering learner | They block appends by index | As strict. Both still require that the copy has begun and is not whole |
+| `TestCatchingUpIsPacedWhileEntriesAreAdded` | The bound is the allowance's growth, where it was a fixed cap | Looser, as the cap is deleted. The bound passes the whole backlog after about 60 of its 80 steps, and is worked out from the product's own constants. It still fails with no pacing |
+| `TestAFeederPassesOnOnlyTheLeadersEntries` | Rewritten for standing orders. The old one stays for 0.7.0's | Stricter, by an earlier leader's order |
+| The random simulations | Even seeds mix chains, feeders and neither | More is covered, but every seed has a new course. Seed 24 of the forces with five replicas stopped at one commit, and no longer shows that. It ends like [the known stops](bugs/forces-in-a-row-stop-the-ledger.md) |
+| `TestRandomOperations` | This reader made a short run play on, up to a full run's 20 seeds, until each kind of event has occurred | Every seed and check stays. Six seeds no longer shut a replica out. Nobody else has read this change |
