@@ -72,9 +72,9 @@ func TestOnlySlowProversCauseARehearsal(t *testing.T) {
 
 func TestChallengesThatAreNeverSubmittedDoNotHoldATenantBackForGood(t *testing.T) {
 	s := sim{link: 1000, coordinators: 1, abandoned: 1}
-	large, _ := s.beside(steady(0, 63, 2000))
-	t.Log(large.admitted)
-	assert.Equal(t, 1.0, large.admittedShare(58, 63))
+	large, _ := s.beside(steady(0, 155, 2000))
+	t.Log(large.admitted, s.dummies)
+	assert.Equal(t, 1.0, large.admittedShare(58, 155))
 }
 
 // issue gives a tenant challenges at a rate, and submits none.

@@ -29,6 +29,7 @@ const (
 	lease, electionTime = 175 * ms, 300 * ms
 	// A client submits to another coordinator after so long without an answer.
 	clientPatience = 1500 * ms
+	mostSeconds    = 160
 )
 
 var otherSeed = flag.Uint64("seed", 0, "play the simulation with other draws")
@@ -177,10 +178,11 @@ type flow struct {
 	subject   string       // empty for a new subject each time
 	verifiers []*model
 	retries   bool // it comes back when it is told to
+	abandons  bool // it submits nothing
 
-	asked, admitted, good [64]int // by the second of the ask
-	verdicts              [64]int // good ones, by their own second
-	delays                [64][]time.Duration
+	asked, admitted, good [mostSeconds]int // by the second of the ask
+	verdicts              [mostSeconds]int // good ones, by their own second
+	delays                [mostSeconds][]time.Duration
 	waits                 map[time.Duration]int
 }
 
@@ -195,7 +197,7 @@ func (f *flow) rateAt(second float64) float64 {
 
 func steady(from, to, rate float64) [][2]float64 { return [][2]float64{{from, rate}, {to, rate}} }
 
-func sum(tally [64]int, from, to int) (total float64) {
+func sum(tally [mostSeconds]int, from, to int) (total float64) {
 	for _, n := range tally[from:to] {
 		total += float64(n)
 	}
@@ -481,7 +483,7 @@ func (s *sim) ask(f *flow) {
 		for _, m := range f.verifiers {
 			k.measured = m.serve(priority) && k.measured
 		}
-		if s.rng.Float64() < s.abandoned {
+		if s.rng.Float64() < s.abandoned || f.abandons {
 			return
 		}
 		s.after(flight/2+s.hold+time.Duration(s.rng.Int64N(int64((flight+s.hold/2)/tick)))*tick, func() {

@@ -48,11 +48,14 @@ func (m *Maker) loadRecords(nodes string) error {
 			if err != nil {
 				return err
 			}
+			if rest = rest[size:]; p.IsDummy() {
+				continue
+			}
 			rec, err := record.Decode(p.Body)
 			if err != nil {
 				return err
 			}
-			m.records, rest = append(m.records, rec), rest[size:]
+			m.records = append(m.records, rec)
 		}
 		return nil
 	})

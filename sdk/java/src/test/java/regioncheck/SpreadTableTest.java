@@ -97,6 +97,22 @@ class SpreadTableTest {
   }
 
   @Test
+  void oneThatShedsACallSharesItsWorkForHalfASecond() {
+    Pool pool = pool(List.of("https://near.test", "https://far.test"));
+    Coordinator near = pool.members.get(0);
+    near.noteTrip(1, 0);
+    pool.members.get(1).noteTrip(20, 0);
+    double before = Pool.now();
+    pool.failed(near, new ProblemException(new ProblemException.Problem(429, "overloaded", "", 5000L, false)));
+    assertTrue(dealt(pool, near, before + 499) < 0.6 * CALLS);
+    assertEquals(CALLS, dealt(pool, near, Pool.now() + 501));
+  }
+
+  private static long dealt(Pool pool, Coordinator to, double now) {
+    return IntStream.range(0, CALLS).filter(call -> pool.choose(Dealer.Wish.ANYWHERE, List.of(), false, now) == to).count();
+  }
+
+  @Test
   void areas() throws IOException {
     table().areas().forEach(area -> assertEquals((int) area.hash(), Dealer.areaOf(area.ask()), area.toString()));
   }
