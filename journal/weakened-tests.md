@@ -66,3 +66,23 @@ Another second reader (a model) read the changes to the tests of consensus that 
 | `TestAFeederPassesOnOnlyTheLeadersEntries` | Rewritten for standing orders. The old one stays for 0.7.0's | Stricter, by an earlier leader's order |
 | The random simulations | Even seeds mix chains, feeders and neither | More is covered, but every seed has a new course. Seed 24 of the forces with five replicas stopped at one commit, and no longer shows that. It ends like [the known stops](bugs/forces-in-a-row-stop-the-ledger.md) |
 | `TestRandomOperations` | This reader made a short run play on, up to a full run's 20 seeds, until each kind of event has occurred | Every seed and check stays. Six seeds no longer shut a replica out. Nobody else has read this change |
+
+A third (a model) read the changes to the tests of [admission](counted-queue.md), [turns](coordinator-turns.md) and the clients, and those to `.ci`, the scenarios and the lab's checks since then.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestOnlyTheTenantWithTooManyChallengesOutIsHeldBack`, and the test of a ledger that slow provers fill | Deleted with the bound of 25,000 | **It hides a loss.** A tenant over its equal share is now [refused for another's unsubmitted challenges](bugs/unsubmitted-hold-others-back.md). That is an expected failure now |
+| The bound's other tests, and those of `meter.Total` | Deleted, for six simulated rushes | Stricter: a longest wait of 2 s where p99 could be 15 s, with 95% of the capacity and no check lost |
+| `TestChallengesThatAreNeverSubmittedDoNotHoldATenantBackForGood` | Simulated, and it watched 5 s where it had watched 90 | Looser. **Mended:** it watches 97 s |
+| `TestOneBurstOfLapsedChallengesExcusesOnlyAsManyAgain` | It checks the count, and not the admitted asks | As strict for the count. No test joins that burst to a refusal |
+| The test of an overflow | The budget may stay over the service for three more steps | Looser by 150 ms. A limit must still begin at once |
+| `TestMemoryDoesNotGrowWithPastTenants` | It submits its checks | As strict for memory. Without that its asks are now refused, since all tenants' unsubmitted challenges count together |
+| Three expected failures of admission | Ordinary tests | One is as strict, and two are stricter |
+| Two planted bugs of the bank | The infinite budget is dropped, and the capacity that has passed is replaced | Each mutated code that is deleted |
+| The queue's pace | Work may wait 3 ms under load, where it was 1 ms | Looser, by the design's stated cost. No wait at a light load is still required, and now also after a flood. The two other deleted tests were of deleted calls |
+| Java's test of an overloaded coordinator | Replaced by a table whose coordinators are full already | Nothing showed that a refusal makes one full. **Mended.** That it is left for as long as it asks is withdrawn |
+| Java's tests of silent coordinators and forgotten connections | Rewritten for the new connections | As strict. The bound on handshakes is the same, and the added request keeps the old connections in play. The test passes without it too |
+| The lab's count of missed checks | An ask's patience is added to its second | Looser for patient asks alone, which only `tunnels` makes. Its misses cannot be compared with the target |
+| The lab's provers | They submit through the backend's client, with its key | As strict, but only unbatched runs and single asks now submit without a key |
+| The scenario `rush` | Cut from 6,000 a second on two cores each to 2,200 on one, and from 32 s to 22 | It is new, so nothing was lost. The smaller one asks less of each core, and may not fill the nearest zone |
+| `.ci/chart`, `.ci/monitoring`, `lab/check` | The prober and two members are added | Stricter. `lab/promises` is unchanged |
