@@ -101,6 +101,9 @@ func TestEdgeCasesAgreeWithASecondImplementation(t *testing.T) {
 				if all = append(all, s); s.good {
 					good = append(good, s)
 				}
+				var alone Batch
+				alone.Add(checker, message, signature)
+				require.Equal(t, s.good, alone.All(), "the key %x and signature %x", a.encoded, signature)
 			}
 		}
 	}
@@ -110,7 +113,7 @@ func TestEdgeCasesAgreeWithASecondImplementation(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, size := range []int{2, 3, 16, 95, 200, 900} {
 		for _, badOneIn := range []int{2, 50, 1 << 30} {
-			var batch Batch
+			var batch, whole Batch
 			var want []bool
 			for range size {
 				s := good[random.IntN(len(good))]
@@ -118,9 +121,11 @@ func TestEdgeCasesAgreeWithASecondImplementation(t *testing.T) {
 					s = all[random.IntN(len(all))]
 				}
 				batch.Add(s.checker, s.message, s.signature)
+				whole.Add(s.checker, s.message, s.signature)
 				want = append(want, s.good)
 			}
 			require.Equal(t, want, batch.Check())
+			require.Equal(t, !slices.Contains(want, false), whole.All())
 		}
 	}
 }

@@ -65,7 +65,7 @@ func TestABatchFindsExactlyTheBadSignatures(t *testing.T) {
 // Two errors that cancel in a plain sum must not cancel in a weighted one.
 func TestErrorsDoNotCancelInABatch(t *testing.T) {
 	key, checker := newKey(t, 0)
-	var batch Batch
+	var batch, whole Batch
 	for i, delta := range []*scalar.Scalar{scalar.One(), scalar.New().Neg(scalar.One())} {
 		message := fmt.Append(nil, i)
 		signature := NewSigner(key).Sign(message)
@@ -73,8 +73,10 @@ func TestErrorsDoNotCancelInABatch(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, s.Add(s, delta).ToBytes(signature[32:]))
 		batch.Add(checker, message, signature)
+		whole.Add(checker, message, signature)
 	}
 	assert.Equal(t, []bool{false, false}, batch.Check())
+	assert.False(t, whole.All())
 }
 
 func TestASignatureHasOneEncoding(t *testing.T) {
