@@ -24,6 +24,8 @@ const (
 	mostDebt = 6 * time.Millisecond
 	// shelfSize is how many of the latest unchecked reports can be sent again: 2 s of one core's, in 15 MB.
 	shelfSize = 1 << 16
+	// mostSends is how often one of them is sent over UDP. It is three times as long as the answer that asks for it.
+	mostSends = 8
 )
 
 // A debt is how far the verifier would be behind, if it had only carryLoad of its cores.
@@ -93,24 +95,36 @@ func (s *settler) signTogether() {
 
 // A shelf keeps the latest carried answers, for reports that were lost. They are too long to keep until their passes expire.
 type shelf struct {
-	ring  []wire.Carried
+	ring  []shelved
 	count uint32
+}
+
+type shelved struct {
+	wire.Carried
+	sends uint8
 }
 
 // put returns the number for get.
 func (s *shelf) put(c *wire.Carried) uint32 {
 	if s.ring == nil {
-		s.ring = make([]wire.Carried, shelfSize)
+		s.ring = make([]shelved, shelfSize)
 	}
 	s.count++
-	s.ring[s.count%shelfSize] = *c
+	s.ring[s.count%shelfSize] = shelved{Carried: *c}
 	return s.count
 }
 
-// get returns nil if a later one has taken that one's place.
-func (s *shelf) get(number uint32) *wire.Carried {
+// get is for sending one. It returns nil if a later one has taken its place, or if it has gone over UDP too often.
+func (s *shelf) get(number uint32, overUDP bool) *wire.Carried {
 	if s.count-number >= shelfSize {
 		return nil
 	}
-	return &s.ring[number%shelfSize]
+	kept := &s.ring[number%shelfSize]
+	if overUDP {
+		if kept.sends == mostSends {
+			return nil
+		}
+		kept.sends++
+	}
+	return &kept.Carried
 }

@@ -147,6 +147,20 @@ func TestACarriedReportIsRepeatedOnlyToTheAddressThatAnswered(t *testing.T) {
 	assert.Equal(t, wire.Busy, c.greet().Refusal, "a spent pass bought another exchange, or another's answers")
 }
 
+// Whoever shares an address with others can answer from it once, and then forge it from elsewhere.
+func TestACarriedReportIsNoUseForAFlood(t *testing.T) {
+	r := newCarryingRig(t)
+	c := r.willing(ms)
+	require.Equal(t, wire.Unchecked, c.measure().Status)
+	c.bytesSent, c.bytesGot = 0, 0
+	for range 100 {
+		c.send(wire.Packet{Kind: wire.KindAnswer, Challenge: c.pass.Challenge, Number: 1}, 0)
+		c.send(c.hello(), 0)
+		r.run(10 * ms)
+	}
+	assert.Less(t, c.bytesGot, c.bytesSent)
+}
+
 func TestCarriedReportsShareASignatureOnlyWithinACell(t *testing.T) {
 	r := newCarryingRig(t)
 	other := r.engine.join(name, sig.NewSigner(testKey(9)))

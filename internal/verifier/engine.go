@@ -370,7 +370,10 @@ func (e *engine) repeatReport(to peer, id wire.ChallengeID, out *outbox) {
 func (a *account) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) bool {
 	var carried *wire.Carried
 	if o.status == wire.Unchecked {
-		if carried = a.shelf.get(o.shelved); carried == nil || to.Stream == 0 && o.addr != to.Remote.Addr().As16() {
+		if to.Stream == 0 && o.addr != to.Remote.Addr().As16() {
+			return false
+		}
+		if carried = a.shelf.get(o.shelved, to.Stream == 0); carried == nil {
 			return false
 		}
 	}
