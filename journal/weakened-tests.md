@@ -86,3 +86,17 @@ A third (a model) read the changes to the tests of [admission](counted-queue.md)
 | The lab's provers | They submit through the backend's client, with its key | As strict, but only unbatched runs and single asks now submit without a key |
 | The scenario `rush` | Cut from 6,000 a second on two cores each to 2,200 on one, and from 32 s to 22 | It is new, so nothing was lost. The smaller one asks less of each core, and may not fill the nearest zone |
 | `.ci/chart`, `.ci/monitoring`, `lab/check` | The prober and two members are added | Stricter. `lab/promises` is unchanged |
+
+### Carried answers, patience and witnesses
+
+A tester (a model) read every test that those changes edited.
+
+| Check | Change | Verdict |
+|---|---|---|
+| The lab's liar, and the driver of verifiers | They take an unchecked report for a measured one | As strict. The driver checks both answers itself. No liar of the lab signs bad carried answers |
+| Six tests of statements, and their model | A server's first slot is not clean | Stricter on the host. No test asked what becomes of the alert without witnesses, and [it was lost](bugs/late-host-misses-no-slot.md). **Mended** |
+| `TestNoVerifierStandsInForOneThatHasFailedByTheSubmission` | Its case with no earlier confirmation is gone | `TestAServerWithNoWitnessesHasNoCleanSlot` is stricter |
+| Two tests of a slot's pass | They set `Data` | As strict, since a slot always has data |
+| `TestEverFewerChecksMayCarryWhileThereIsNoRoom` | Carrying ends within 6 s, and not 3 | It follows a changed rate, and promises nothing about verdicts |
+| `TestCarryingBeginsWithClusterVersion4` | A forged report gets a verdict, and not retry-later | The tester's own change, with [its cause](bugs/forged-report-sheds-coordinators.md). It also requires that a coordinator which is behind counts true reports |
+| The others | New columns and fields | As strict |
