@@ -132,3 +132,81 @@ it too needs the test binary, and its provers cost four times what the verifier 
 
 The lab now has P-256 provers, the scenario `hot-five-small`, and a confirmed share that leaves out the checks which needed a verifier that was down.
 At a fiftieth of its rate, through its first two faults, that scenario confirmed 88.2% of the provable, and 97.3% counted the second way.
+
+## What was built
+
+From here on the figures are of the product. "The box" is a virtual machine of 32 AMD EPYC cores that ran nothing else, though its host had other guests.
+
+| Choice | In place of the trial's | Why |
+|---|---|---|
+| A status of its own, 6 | A version byte, with the status "measured" | Any reader that knows nothing of carrying takes the report for void. Surveys needed no guard. |
+| Record format 6, only if a report carries | A term in every challenge | A record that carries nothing has the same bytes as before. In any other format such a report has a bad signature, as 0.7.0 would find. |
+| Hashes of 24 bytes, in the tree that proofs of data have | 32, in a tree of its own | 24 B less, and one tree's code. A carried report is stored in 236 B more than a plain one. |
+| The label `bad_answers` | `too_few_answers` | That would be false of the other verifiers, and has coordinators test their routes. |
+| No carrying for a watched server | | A new label would have passed for a fault of the verifier, and excused the server. |
+| A debt against 75% of the cores, P-256 first | Carrying all above 30% busy | It carries only the excess, and reacts in 3 ms. |
+
+Considered and not built: checking one answer of the two, which lets a relay's echo and one paused clock make a short trip; and deriving both nonces from a seed, for 14 B.
+
+## Finding the rule
+
+On the box at the full rate, with `--seconds 22`, which ends before the first fault. One run each, at 7b09cbff with its constants changed. The host took under 1%.
+
+| Scenario | A verifier carries | Missed in a million | p50, ms | Verifiers, µs a check | Coordinators, µs |
+|---|---|---|---|---|---|
+| `hot-five`, three cores | Never | 0 | 98 | 542 | 306 |
+| | Above 75% | 1,167 | 130 | 483 | 337 |
+| | Always | **634,936** | 3,176 | 278 | 506 |
+| | Always, and coordinators never bar it | **636,109** | 2,904 | 274 | 509 |
+| `hot-five-small` | Always | 0 | 133 | 215 | 718 |
+| | Above 60% | 9,308 | 240 | 224 | 734 |
+| | Above 75% | 0 | 182 | 233 | 730 |
+| | Above 85% | 52,997 | 100 | 258 | 719 |
+
+Always carrying is right for one core and ruinous for three, where coordinators, replicas and the lab share eleven. No coordinator refused for its cores there, so its bar never acted: the queue was probably the lab's.
+The whole of `hot-five-small` then missed 118,242 in a million, and later short runs 55,397 and 80,646, all as "the verifiers are full", while a profile showed the busiest at 79% and still checking answers.
+Four causes were mended. They were not measured apart, since one run on the box varies more than any of them.
+
+1. **A verifier that holds itself at 75% looks nearly full at any load.** Admission raises a budget very slowly from 80% on. Heartbeats now leave out the work that carrying would save.
+2. **Coordinators barred carrying at a wait of 50 ms,** which only moved the refusals to the verifiers. They now bar it only while they limit asks.
+3. **128 carried checks held one core for 50 ms.** They have their own line, in batches of 8.
+4. **After one hiccup, a load that just fitted stayed limited,** since a budget follows every fall and few rises. It is now lifted once the verifier has room for all who ask. Faster rises were tried first, and failed the test of a wandering capacity.
+
+After the first three, the whole scenario missed 86,091 (the host took little but unevenly), and a short run with eight cores for the lab's links 22,726.
+
+The bar was measured by itself, with one core for a coordinator at 2,800 checks a second, a fifth with P-256, on crowded cores. It swings, and would refuse nothing if it were steady. A slower return would keep full verifiers refusing for long after a short limit.
+
+| Verifiers with room carry | Verdicts with carried answers | Coordinator, µs a check | Missed in a million |
+|---|---|---|---|
+| By the rule | 0.03% | 292 | 0 |
+| Always, with the bar | 47% | 411 | 143,084 |
+| Always, without it | 100% | 618 | 406,184 |
+
+## Cheaters
+
+With `-tags alwayscarry` and `--scale 0.3`, `cheaters` confirmed none of 37,715 cheaters, with 94% of its verdicts carried, and `copies-and-liars` none, with all carried. Every verdict was judged again offline.
+The first refused 2.7% of the honest, on six crowded cores. Real Chromium was CONFIRMED by rule 6. `lab/planted/bugs/carrying.txt` takes the judge's check out, and a relay then passes.
+
+## Browsers
+
+`hot-five --browsers --returning 0.8 --scale 0.1` spent 24% of a verifier on handshakes, 22% on checking and signing, 16% on writes and 11% on reads. Browsers' reports end one or two at a time, so their checks share little.
+Carrying was thus the largest lever that needs no TLS of our own. `BenchmarkBrowsers/mixed/rate=5000`, on one crowded core, one run each:
+
+| | Served a second | µs each | p99, ms |
+|---|---|---|---|
+| `CARRY=0` | 3,436 | 289 | 186 |
+| Carrying | 5,039, all that were offered | 196 | 91 |
+
+What is left is `crypto/tls`'s handshakes, 54% with their writes, and the exchange's own reads and writes. System calls are 35% in all, and the full handshakes' curve work 21%. Those two are the roofline, about 110 µs, so it is within twice that.
+
+## The plain record was not shrunk
+
+On the records of `three-sites`, a proposal takes 796 B on the leader's link, of which 730 are the record.
+
+| Records in an append | 8 | 32 | 90 | 300 | µs to encode each |
+|---|---|---|---|---|---|
+| S2, B each | 709 | 658 | 620 | 595 | 0.8 |
+| Zstandard | 708 | 652 | 612 | 578 | 5 to 7 |
+
+Neither may be used: sizes would let one tenant test its guesses at another's subjects. The record itself must stay whole, since the challenge's id and the chain are hashes of it, and the evidence names its listings from it alone.
+What remains is a codec for the link. The id, expiry, tenant and subject repeat the record (62 B), and a table of each tenant's borders and picks would save about 170\* more. That is 560\*, and not 426.
