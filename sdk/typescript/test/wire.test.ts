@@ -34,6 +34,11 @@ test("the protocol's vectors are read", () => {
   assert.deepEqual(wire.parse(vector("refusal")), { kind: "refusal" });
 });
 
+test("the longest reports are read, which have TCP's round trip, a long name and an IPv6 address", () => {
+  const padded = (status: number, size: number) => Uint8Array.from({ length: size }, (_, i) => vector("report_packet").with(27, status)[i] ?? 0);
+  assert.deepEqual([padded(1, 190), padded(6, 423), padded(1, 192)].map((packet) => wire.parse(packet)?.kind), ["report", "report", undefined]);
+});
+
 test("probes are numbered from 1 to 32", () => {
   const read = [0, 1, 32, 33].map((number) => wire.parse(vector("probe").with(26, number)));
   assert.deepEqual(read, [undefined, { kind: "probe", number: 1, status: 0 }, { kind: "probe", number: 32, status: 0 }, undefined]);

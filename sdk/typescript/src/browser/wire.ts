@@ -29,7 +29,7 @@ const keepSize = 28;
 const roundTripAt = 10;
 const addressAt = 14;
 const leastReportSize = 111;
-const mostReportSize = 186;
+const mostReportSize = 191;
 const statusMeasured = 1;
 /** Such a report has a round trip too, and carries the answers for the service to check. */
 const statusUnchecked = 6;
