@@ -1,6 +1,6 @@
 # Five verifiers with one core each
 
-**These are a model's trials of 0.7.0,** made with throwaway patches and an early form of the driver, on four crowded Xeon cores over loopback. Trust the ratios.
+**Up to [What was built](#what-was-built), these are a model's trials of 0.7.0,** made with throwaway patches and an early form of the driver, on four crowded Xeon cores over loopback. Trust the ratios.
 No lever here is in the product unless a later section says so. \* marks an estimate.
 
 ## The problem
@@ -150,7 +150,7 @@ Considered and not built: checking one answer of the two, which lets a relay's e
 
 ## Finding the rule
 
-On the box at the full rate, with `--seconds 22`, which ends before the first fault. One run each, at 7b09cbff with its constants changed. The host took under 1%.
+On the box at the full rate, with `--seconds 22`, which ends before the first fault. One run each, at 7b09cbff with the constants in the two files `carry.go` changed. The host took under 1%.
 
 | Scenario | A verifier carries | Missed in a million | p50, ms | Verifiers, µs a check | Coordinators, µs |
 |---|---|---|---|---|---|
@@ -172,7 +172,7 @@ Four causes were mended. They were not measured apart, since one run on the box 
 3. **128 carried checks held one core for 50 ms.** They have their own line, in batches of 8.
 4. **After one hiccup, a load that just fitted stayed limited,** since a budget follows every fall and few rises. It is now lifted once the verifier has room for all who ask. Faster rises were tried first, and failed the test of a wandering capacity.
 
-After the first three, the whole scenario missed 86,091 (the host took little but unevenly), and a short run with eight cores for the lab's links 22,726.
+After the first three, the whole scenario missed 86,091 (the host took under 1%), and a short run with eight cores for the lab's links 22,726.
 
 The bar was measured by itself, with one core for a coordinator at 2,800 checks a second, a fifth with P-256, on crowded cores. It swings, and would refuse nothing if it were steady. A slower return would keep full verifiers refusing for long after a short limit.
 
@@ -181,6 +181,57 @@ The bar was measured by itself, with one core for a coordinator at 2,800 checks 
 | By the rule | 0.03% | 292 | 0 |
 | Always, with the bar | 47% | 411 | 143,084 |
 | Always, without it | 100% | 618 | 406,184 |
+
+## The judge's price
+
+`BenchmarkCarried`, for five reports on one crowded core. Its reports are signed alone, and eight to a signature add 72 B to each.
+
+| Reports that carry | 0 | 1 | 2 | 5 | 5, a bad answer in every check |
+|---|---|---|---|---|---|
+| Ed25519, µs | 64 | 142 | 182 | 253 | 222 |
+| P-256, µs | 64 | | 474 | 1,169 | 1,198 |
+| Record, B | 638 | 801 | 964 | 1,453 | 1,416 |
+
+## The marks
+
+**One verifier,** with `regionlab verifier`. No run had a short round trip or a wrong report. The mark is 28,000 a second with 99% within 10 µs.
+
+| Where | Key | 0.7.0, a second | Carrying | Within 10 µs, 0.7.0 and carrying |
+|---|---|---|---|---|
+| A crowded machine, in turn; the host took 0 to 1% | Ed25519 | 11,345; 12,141; 10,225 | 27,989; 30,448; 34,058 | 99.3 to 99.6% |
+| | P-256 | 2,094; 3,116; 2,936 | 23,979; 33,394; 36,044 | 99.4 to 99.5% |
+| The box, all four at once; 0 to 1% | Ed25519 | 9,889; 11,904; 11,810 | 24,417; 25,819; 27,470 | 93 to 94%, and 91 to 92% |
+| | P-256 | 3,957; 4,131; 4,056 | 26,996; 25,673; 27,210 | 94%, and 91 to 93% |
+| The box on a busy host, two at once; 0 to 4% | Ed25519 | | 24,913; 25,206; 28,246 | 95 to 96% |
+| | P-256 | | 25,200; 25,566; 26,016 | 95 to 96% |
+
+So the mark is met on one machine in four runs of six, and missed by a tenth on the other. Single runs while the first was quiet gave 36,670 and 39,332.
+System calls are 62% of what is left, and signing 8%.
+
+**`hot-five --seconds 22`,** with three cores each, on the box and in turn. It is no worse. The host was busier in the first pair.
+
+| | Missed in a million | p50, ms | p99, ms | Provable confirmed, % | Verdicts with carried answers, % |
+|---|---|---|---|---|---|
+| 0.7.0 | 89,254; 0; 0 | 341; 107; 93 | Endless; 269; 191 | 78.3; 95.2; 95.8 | |
+| 08f4fc28 | 715; 0; 0 | 496; 98; 83 | 916; 179; 192 | 86.4; 95.6; 95.6 | 45; 34; 24 |
+
+A quarter to a third of those verdicts carried some answer that 0.7.0 found time to check, since bursts take a verifier at 63% over its debt.
+`gameday` was played only at `--scale 0.04`, where two pairs missed none and carried nothing: p99 was 56 and 55 ms before, and 52 and 65 after. Other work spoiled a third pair, which missed 885,582 and 127,399.
+
+**`hot-five-small` misses its marks,** and the last mend was never run on a host with room.
+
+| On the box | The host took | Missed in a million | Provable confirmed, % |
+|---|---|---|---|
+| 08f4fc28, before the fourth mend | Under 1% | 86,091 | 78.7 |
+| With all four | 17%; 16%; 19% | 954,118; 721,249; 783,328 | 17.5; 45.7; 27.7 |
+| 0.7.0 in turn with those, for only 15 s | 40%; 32%; 32% | 799,746; 786,755; 731,267 | 13.5; 14.1; 21.4 |
+
+### What stands in the way
+
+- **The box is full.** It is 87% busy: coordinators take 11 to 13 cores, the lab's links 5 to 7, its generator 3.5, verifiers 4 and replicas 2.3. Submitting then takes 55 to 98 ms at p50. The links run 0.3 to 2.8 ms late at p99, and the confirmed share follows that, from 92.6% to 87%.
+  [Separate machines](hot-five-on-machines.md) did not settle it either.
+- **A verifier has little slack there.** An exchange costs it 39 µs with everything carried, of which 27 are system calls, so the peak takes 70 to 89% of its core. A host that takes a sixth leaves it full.
+- **Coordinators spend 53% on carried answers,** and 30% on P-256's alone. Go's library checks those one at a time, though a check's ten share a key.
 
 ## Cheaters
 
