@@ -478,3 +478,36 @@ func TestWithoutTheWinnersCheckAForceLosesAVerdict(t *testing.T) {
 	}
 	t.Fatal("the simulation is too gentle to find what the check prevents")
 }
+
+// Such a replica knows of commits that it has yet to write, and of no members. Reading one of those entries would stop it.
+func TestAnEmptyReplicaWithASlowDiskCatchesUpAfterAForce(t *testing.T) {
+	f := newForceSim(1, 3, Config{})
+	m := f.roles()
+	f.addLarge(m[0], 200)
+	f.pass(10)
+	f.crash(m[0])
+	f.restart(m[1])
+	f.forget(m[2], new(disk))
+	f.pass(50)
+	order, err := f.prepare(m[1:]...)
+	require.NoError(t, err)
+	for _, reached := range m[1:] {
+		_, err = f.order(reached, order, f.clock())
+		require.NoError(t, err)
+	}
+	f.blocked = func(_, to string, sent Message) bool {
+		if to != m[2].name || !sent.Appends() {
+			return false
+		}
+		if sent.raft.GetIndex() == 0 && len(sent.raft.GetEntries()) > 0 {
+			m[2].slowness = 1000
+		}
+		return m[2].slowness > 0 && sent.raft.GetIndex() > 0 // only the first entries arrive
+	}
+	f.pass(100)
+	require.NoError(t, f.violation)
+	require.Greater(t, m[2].node.commit, m[2].node.readable(), f)
+	f.blocked, m[2].slowness = nil, 0
+	f.pass(200)
+	require.True(t, f.serves(1000), f)
+}

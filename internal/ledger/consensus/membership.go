@@ -78,7 +78,7 @@ func (n *Node) keepsUp(name string, ticks int) (ok bool) {
 func (n *Node) commitKnownMembership() {
 	at := n.known.At
 	if n.crossing(n.state.Term) && !slices.Contains(n.membership.Voters(), n.cfg.Name) {
-		at = n.fingerprint(n.confirmed()).Position // The force may have gone on without that entry, and keeps these.
+		at = n.fingerprint(min(n.confirmed(), n.readable())).Position // The force may have gone on without that entry, and keeps these.
 	}
 	if n.couldCommit(at) {
 		n.commitUpTo(at.Index)

@@ -38,7 +38,7 @@ func (d *disk) Term(index uint64) (uint64, error) {
 		return 0, nil
 	}
 	if index > uint64(len(d.entries)) {
-		return 0, raft.ErrUnavailable
+		panic("read an entry that is not written, which stops a real replica")
 	}
 	return d.entries[index-1].GetTerm(), nil
 }
