@@ -45,7 +45,21 @@ A queue lengthens the answers to calls as much as it delays beats, and a slow cl
 | For the fleet, subtract each verifier's own answers before the median | Noise hid a majority that lost 0.3% for over 30 s |
 | **Excuse a run if answers followed half of the rise in three of its four windows, and call once in each long window** | Built. One change of route explains one window. Every earlier limit on finding a slow clock still holds |
 
-A slow clock beside a queue that grows as fast in the other direction gives the same readings as a queue alone. It is now found once that queue stops growing, and each verdict's roll call still voids what it can prove.
+A second reader (a model) found that half was too generous. It also excused a slow clock behind any queue that grew faster than the clock lost, though answers then follow only a part of the rise.
+An answer's lag less its trip is the call's date less the verifier's clock, and no queue raises that. So a run is now excused only if this floor has not risen faster than the limit over its four windows.
+Seconds until two slow clocks of seven are both set aside, in the simulation, with and without roll calls:
+
+| Clocks lose | Queue grows by | No excuse, as in 0.7.0 | Half of the rise | **And a steady floor** |
+|---|---|---|---|---|
+| 0.3% | 0.4% | 25 | Over 300 | 25 |
+| 2% | 3% | 6 | 37 to 38 | 6 |
+| 10% | 15% | 1.8 | 1.8 to 3.9 | 1.8 |
+
+Floors over five windows, the first try, found a slow fleet up to two windows later. The floor added no false alarm: a good clock behind a growing queue was blamed in 28 of 240 runs with it or without, and in 192 with no excuse.
+All 28 had 10 or 30 ms of jitter.
+
+A slow clock beside a queue that grows as fast in the other direction gives the same readings as a queue alone. With a queue that stops at 300 ms, a clock that loses 0.3%, 2% or 10% is found in 110, 18 or 3.6 s, where 0.7.0 took 25, 6 or 1.5.
+Whoever steers the delay gains nothing by that: behind a queue of 300 ms that drains, both take 125, 22 or 4.8 s.
 
 ## A long list
 

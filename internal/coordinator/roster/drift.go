@@ -12,7 +12,7 @@ import (
 //
 // Delay adds to the lag too. But most queues leave the least lag of a window alone, and a new route or a
 // pause raises it only once. A queue that keeps growing also lengthens the answers to calls, which no clock does. So a clock
-// is slow if its least lag rises window after window, and its answers do not follow. The rise
+// is slow if its least lag rises window after window, and its answers do not follow all of that. The rise
 // is taken against the median of the sentinels' clocks, since it may be the coordinator's that is wrong. A fleetClock follows that median.
 
 // A scale is a length of window, and the rise in one that counts.
@@ -47,7 +47,11 @@ type gauge struct {
 	// lastTrip is that of the last window that had one.
 	lastTrip time.Duration
 	// followed has, for the latest windows, whether answers grew longer by over half of the rise.
-	followed        [risesToBlame]bool
+	followed [risesToBlame]bool
+	// floors has the greatest lag, less its trip, of an answer in this window and in each of the latest. No queue raises that,
+	// so floorRose, which says that it has risen faster than the limit, shows a slow clock behind one.
+	floors          [risesToBlame]sample
+	floorRose       bool
 	rate            float64 // of its last step
 	rises, steadies int     // in a row
 	slow            bool
@@ -65,10 +69,14 @@ func (gs *gauges) hear(at, clock time.Duration) {
 	}
 }
 
-func (gs *gauges) hearAnswer(trip time.Duration) {
+func (gs *gauges) hearAnswer(at, clock, trip time.Duration) {
 	for i := range gs {
-		if g := &gs[i]; g.trip == 0 || trip < g.trip {
+		g := &gs[i]
+		if g.trip == 0 || trip < g.trip {
 			g.trip = max(trip, 1)
+		}
+		if floor := at - clock - trip; g.floors[0].at == 0 || floor > g.floors[0].lag {
+			g.floors[0] = sample{at, floor}
 		}
 	}
 }
@@ -77,6 +85,7 @@ func (gs *gauges) hearAnswer(trip time.Duration) {
 func (gs *gauges) restart() {
 	for i := range gs {
 		gs[i].least, gs[i].previous = sample{}, sample{}
+		clear(gs[i].floors[:])
 	}
 }
 
@@ -96,7 +105,7 @@ type step struct {
 }
 
 // endWindow returns the window's step, if it has one.
-func (g *gauge) endWindow(m *Member) (step, bool) {
+func (g *gauge) endWindow(m *Member, of scale) (step, bool) {
 	least, previous := g.least, g.previous
 	if least.at == 0 {
 		return step{}, false
@@ -106,6 +115,7 @@ func (g *gauge) endWindow(m *Member) (step, bool) {
 		called: g.trip != 0 && g.previousTrip != 0, tripRise: float64(g.trip - g.previousTrip), lastRate: g.rate,
 	}
 	g.noteFollowing(s.rise)
+	g.noteFloors(of)
 	g.least, g.previous = sample{}, least
 	g.trip, g.previousTrip = 0, g.trip
 	g.rate = s.rise / max(s.took, 1)
@@ -119,7 +129,19 @@ func (g *gauge) noteFollowing(rise float64) {
 	g.lastTrip = cmp.Or(g.trip, g.lastTrip)
 }
 
-// queued reports whether answers have followed most of the latest rises. One change of route, however large, explains only one.
+// noteFloors compares the newest floor with the oldest, since one window's few answers are too noisy.
+func (g *gauge) noteFloors(of scale) {
+	var newest, oldest sample
+	for _, floor := range g.floors {
+		newest, oldest = cmp.Or(newest, floor), cmp.Or(floor, oldest)
+	}
+	g.floorRose = float64(newest.lag-oldest.lag) > float64(newest.at-oldest.at)*float64(of.rise)/float64(of.window)
+	copy(g.floors[1:], g.floors[:])
+	g.floors[0] = sample{}
+}
+
+// queued reports whether answers have followed most of the latest rises, and left no loss unexplained. One change of route,
+// however large, explains only one rise.
 func (g *gauge) queued() bool {
 	var count int
 	for _, followed := range g.followed {
@@ -127,7 +149,7 @@ func (g *gauge) queued() bool {
 			count++
 		}
 	}
-	return count > risesToBlame/2
+	return count > risesToBlame/2 && !g.floorRose
 }
 
 // count takes in one window. A rise that is over the limit but within the noise is evidence of nothing.
@@ -164,7 +186,7 @@ func (r *Roster) compareClocks(now time.Duration) {
 func (r *Roster) endWindows(i int) {
 	steps := make([]step, 0, len(r.members))
 	for _, m := range r.members {
-		if s, ok := m.gauges[i].endWindow(m); ok {
+		if s, ok := m.gauges[i].endWindow(m, scales[i]); ok {
 			steps = append(steps, s)
 		}
 	}

@@ -39,6 +39,7 @@ type machine struct {
 	slow     float64 // the share of the time that its clock loses
 	path     time.Duration
 	queue    time.Duration // on the way to the coordinator
+	outward  time.Duration // a queue on the way from it, which only a world that is calling has
 	paused   bool
 	own, due time.Duration // on its clock
 	sent     []sentBeat
@@ -93,7 +94,7 @@ func (w *world) send(m *machine) {
 	delay := m.path + m.queue + w.queue + w.upTo(w.jitter)
 	sent := sentBeat{clock: m.own, arrives: w.time + delay, trip: m.path + delay, round: m.round}
 	if w.calling {
-		sent.trip += w.upTo(w.jitter)
+		sent.trip += m.outward + w.upTo(w.jitter)
 	}
 	m.sent = append(m.sent, sent)
 }
@@ -371,4 +372,57 @@ func TestASlowClockIsFoundAsSoonThoughItsRouteChanges(t *testing.T) {
 	w.blameNobody(12 * time.Second)
 	m.path += 200 * ms
 	require.Less(t, w.until(18*time.Second, m.setAside), 18*time.Second)
+}
+
+func TestASlowClockIsFoundAsSoonBehindAGrowingQueue(t *testing.T) {
+	for _, c := range []struct {
+		slow, queue float64
+		within      time.Duration
+	}{
+		{0.003, 0.004, 30 * time.Second},
+		{0.003, 0.01, 30 * time.Second},
+		{0.02, 0.03, 8 * time.Second},
+		{0.1, 0.15, 3 * time.Second},
+	} {
+		for _, calling := range []bool{false, true} {
+			for _, count := range []int{2, 7} {
+				w := newWorld(t, 7, 2*ms)
+				w.calling, w.exact = calling, true
+				for _, m := range w.machines {
+					m.path += 50 * ms // On a short route a bracket would soon prove the loss.
+				}
+				w.blameNobody(time.Minute)
+				slow := w.machines[:count]
+				took := w.until(c.within, func() bool {
+					for _, m := range slow {
+						m.slow = c.slow
+						m.queue += scaled(tick, c.queue) - tick
+					}
+					return w.inDoubt() || slow[0].setAside() && slow[1].setAside()
+				})
+				require.Less(t, took, c.within, "%+v, %d clocks, calling %v", c, count, calling)
+			}
+		}
+	}
+}
+
+// Nothing could tell these two apart while the queue grows.
+func TestASlowClockWhoseCallsQueueLooksLikeAGoodOneWhoseBeatsDo(t *testing.T) {
+	const rise = tick * 3 / 1000
+	w := newWorld(t, 7, 0)
+	w.calling = true
+	good, slow := w.machines[0], w.machines[1]
+	good.path, slow.path = 50*ms, 50*ms
+	w.blameNobody(time.Minute)
+	slow.slow = 0.003
+	for range 2 * time.Minute / tick {
+		good.queue, slow.outward = good.queue+rise, slow.outward+rise
+		w.step()
+		require.Equal(t, good.setAside(), slow.setAside())
+	}
+	for i := range good.gauges {
+		require.InDelta(t, good.gauges[i].previous.lag, slow.gauges[i].previous.lag, float64(3*ms))
+		require.InDelta(t, good.gauges[i].lastTrip, slow.gauges[i].lastTrip, float64(3*ms))
+	}
+	require.Less(t, w.until(30*time.Second, slow.setAside), 30*time.Second, "once the queue has stopped growing")
 }

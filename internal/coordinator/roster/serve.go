@@ -215,7 +215,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.ranAtBeat = r.ran
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
-	if m.bracket.hear(heardAt, b.Clock, m.timeAnswer(called, now), m.Lag()) {
+	if m.bracket.hear(heardAt, b.Clock, m.timeAnswer(heardAt, b.Clock, called, now), m.Lag()) {
 		v.slowUntil = max(v.slowUntil, b.Clock)
 	}
 	v.lostUntil = max(v.lostUntil, b.CutUntil)
@@ -245,11 +245,11 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 
 // timeAnswer notes how long a beat took to answer a call, and returns the most that can be. It returns never unless the beat
 // is the first to answer it.
-func (m *Member) timeAnswer(called, now time.Duration) time.Duration {
+func (m *Member) timeAnswer(heardAt, clock, called, now time.Duration) time.Duration {
 	if called <= m.lag.round {
 		return never
 	}
-	m.gauges.hearAnswer(now - called)
+	m.gauges.hearAnswer(heardAt, clock, now-called)
 	m.trips.add(now-called, now)
 	return mostSince(called, now)
 }
