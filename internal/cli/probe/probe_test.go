@@ -166,3 +166,32 @@ func TestAStepsChecksComeAsACrowdsDo(t *testing.T) {
 	require.InDelta(t, count/math.E, long, count/50, "the gaps are exponential")
 	require.LessOrEqual(t, last, count*time.Millisecond)
 }
+
+func TestARampThatIsStoppedSaysThatItFoundNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		report, err := new(service).checker().Ramp(ctx, plan, func(Step) { stop() })
+		require.ErrorIs(t, err, errStopped)
+		require.InDelta(t, plan.Rate, report.Held, 0)
+	})
+}
+
+// A refusing service answers every ask with its code.
+type refusing struct {
+	*service
+	code api.Code
+}
+
+func (r refusing) Challenge(context.Context, api.Ask) (*api.Challenge, error) {
+	return nil, api.Refuse(r.code, "no")
+}
+
+func TestARampWithoutItsTenantOrKeyNamesTheSetup(t *testing.T) {
+	for _, code := range []api.Code{api.CodeNotFound, api.CodeForbidden} {
+		checker := new(service).checker()
+		checker.Service = refusing{new(service), code}
+		_, err := checker.Ramp(t.Context(), plan, func(Step) {})
+		require.ErrorContains(t, err, "probe setup")
+	}
+}

@@ -7,10 +7,14 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"regioncheck/api"
 )
 
 // warmUpChecks open the connections, and are not counted.
 const warmUpChecks = 10
+
+var errStopped = errors.New("the test was stopped before it found a limit")
 
 // A Plan is a load test: steps of equal length, each at a higher rate.
 type Plan struct {
@@ -48,7 +52,7 @@ func (c *Checker) Ramp(ctx context.Context, plan Plan, progress func(Step)) (rep
 		}
 		step := c.runStep(ctx, plan, from, rate)
 		if ctx.Err() != nil {
-			return report, ctx.Err()
+			return report, errStopped
 		}
 		report.Steps = append(report.Steps, step)
 		progress(step)
@@ -65,7 +69,10 @@ func (c *Checker) Ramp(ctx context.Context, plan Plan, progress func(Step)) (rep
 // warmUp fails if no check can be made at all, as with a wrong key or region.
 func (c *Checker) warmUp(ctx context.Context) error {
 	for n := range max(warmUpChecks, len(c.Regions)) {
-		if r := c.check(ctx, n, time.Now()); r.err != nil {
+		r := c.check(ctx, n, time.Now())
+		if problem, refused := errors.AsType[*api.Problem](r.err); refused && (problem.Code == api.CodeNotFound || problem.Code == api.CodeForbidden) {
+			return fmt.Errorf("a check of %s, before any load: %w: use the key that 'regioncheck probe setup' prints", r.region, r.err)
+		} else if r.err != nil {
 			return fmt.Errorf("a check of %s, before any load: %w", r.region, r.err)
 		}
 	}
