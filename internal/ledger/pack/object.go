@@ -29,6 +29,13 @@ func ReadObject(ctx context.Context, a Archive, name string) ([]byte, error) {
 	return readEnd(ctx, a, name, maxPart)
 }
 
+// ReadStart returns the first bytes of an opened object. That takes one request, where io.ReadAll makes one for each size of its buffer.
+func ReadStart(content io.ReaderAt, size int64) ([]byte, error) {
+	b := make([]byte, size)
+	_, err := io.ReadFull(io.NewSectionReader(content, 0, size), b)
+	return b, err
+}
+
 // readEnd returns up to so many of an object's last bytes.
 func readEnd(ctx context.Context, a Archive, name string, most int64) (b []byte, _ error) {
 	const mostTries = 100 // Many jobs may be taking turns at one shard.

@@ -3,7 +3,6 @@ package pack
 import (
 	"bytes"
 	"context"
-	"io"
 	"slices"
 )
 
@@ -165,7 +164,7 @@ func (r *Reader) purgeEarlierSlice(part int) error {
 		if err != nil || size != int64(len(s.object)) {
 			return true, ignoreLost(err)
 		}
-		object, err := io.ReadAll(io.NewSectionReader(content, 0, size))
+		object, err := ReadStart(content, size)
 		return !bytes.Equal(object, s.object), err
 	})
 }

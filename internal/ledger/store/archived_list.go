@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -74,7 +73,7 @@ func (p listPiece) overwritten(ctx context.Context, archive pack.Archive) bool {
 	if err != nil || size != p.size {
 		return err == nil
 	}
-	start, err := io.ReadAll(io.NewSectionReader(object, 0, int64(len(p.start))))
+	start, err := pack.ReadStart(object, int64(len(p.start)))
 	return err == nil && !bytes.Equal(start, p.start)
 }
 

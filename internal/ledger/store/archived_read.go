@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"time"
@@ -145,7 +144,7 @@ func readObject(ctx context.Context, archive pack.Archive, name string) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.NewSectionReader(object, 0, size))
+	return pack.ReadStart(object, size)
 }
 
 func openListObject(name string, content []byte, founding uint64, signers identity.Signers) *listObject {

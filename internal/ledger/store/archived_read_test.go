@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -83,4 +84,17 @@ func TestTheArchivesListCountsOnlyAsAReplicaSignedIt(t *testing.T) {
 	list, faults := read(trust, next, sound)
 	require.Zero(t, list.Len())
 	require.Contains(t, faults[0], "had expired")
+}
+
+func TestAnObjectOfTheListIsReadInOneRequest(t *testing.T) {
+	archive, stored, requests := new(packtest.Archive), bytes.Repeat([]byte("listed"), 50_000), 0
+	archive.Objects.Store("list", stored)
+	archive.Fault.Store(new(func(ctx context.Context) error {
+		requests++
+		return ctx.Err()
+	}))
+	content, err := readObject(t.Context(), archive, "list")
+	require.NoError(t, err)
+	require.Equal(t, stored, content)
+	require.Equal(t, 2, requests, "one opens it, and one reads it")
 }
