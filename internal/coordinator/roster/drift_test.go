@@ -365,13 +365,16 @@ func TestAQueueThatGrowsOnSomeRoutesBlamesNoClock(t *testing.T) {
 }
 
 func TestASlowClockIsFoundAsSoonThoughItsRouteChanges(t *testing.T) {
-	w := newWorld(t, 7, 2*ms)
-	w.blameNobody(time.Minute)
-	m := w.machines[0]
-	m.slow = 0.003
-	w.blameNobody(12 * time.Second)
-	m.path += 200 * ms
-	require.Less(t, w.until(18*time.Second, m.setAside), 18*time.Second)
+	for _, calling := range []bool{false, true} { // With calls, the route is longer in both directions.
+		w := newWorld(t, 7, 2*ms)
+		w.calling = calling
+		w.blameNobody(time.Minute)
+		m := w.machines[0]
+		m.slow = 0.003
+		w.blameNobody(12 * time.Second)
+		m.path += 200 * ms
+		require.Less(t, w.until(18*time.Second, m.setAside), 18*time.Second, calling)
+	}
 }
 
 func TestASlowClockIsFoundAsSoonBehindAGrowingQueue(t *testing.T) {
