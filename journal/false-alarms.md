@@ -68,6 +68,7 @@ If any of those adds something, it reads all, as before. A first idea was to rea
 
 A new leader still reads the whole list beside checks, and deletes its old objects. Until then a hold or a revocation takes effect and gets retry-later.
 With a bucket that takes 600 ms, checks now return in 6.1 s, where the tester saw none in 280 s. But reading 16 objects at once, that leader had not shortened its list after 150 s. With 64 it took 87 s.
+Much of that was [several requests to read each object](bugs/slow-bucket-delays-holds.md).
 
 ## A restart of most
 
