@@ -92,3 +92,9 @@ They also show two risks in the trial, which did so every 8 s whatever the path.
 - A dummy has a save's bytes, and not its cost of applying. A ledger that is bound by CPU will be overrated until real saves queue. That was not measured.
 - A host that gives a coordinator's cores to others is not seen until work queues. The time that its threads wait to run would show it sooner.
 - Admission's own CPU was left nearly alone: an ask takes 0.5 µs in `BenchmarkAdmitAndPlace`. In the profile of `herd` it was about 6% of a coordinator, half of that in looking for verifiers with room, and sending saves 1%.
+
+## A second reader
+
+A model read the dummies' path, and found no way for one to become a verdict, take a number, be set aside or stay after packing. It added tests of those.
+A dummy is not cheaper in the store: its id has no slot in memory, so each look-up opens an iterator. In two runs on a crowded machine, with an index in memory, the leader's look-up took 2.9 and 4.3 µs against 0.3 for a real save, and applying took 2.7 and 3.6 against 2.3 and 2.6.
+That errs towards too low a capacity, and was left. It also found that [one tenant's unsubmitted challenges hold the others back](bugs/unsubmitted-hold-others-back.md).
