@@ -119,6 +119,18 @@ func TestTheLeadRestsIfWhoeverHasItLooksSlowest(t *testing.T) {
 	require.InDelta(t, 8, moves, 3)
 }
 
+func TestAFailingDiskMovesALeadThatRests(t *testing.T) {
+	var m Mover
+	began := time.Now()
+	for term := range uint64(manyLeaders) {
+		m.Follow(began, 1+term)
+	}
+	ranked := []Candidate{{Name: "other", Cost: 20 * ms}, {Name: "leader", Cost: 320 * ms, Sync: 300 * ms}}
+	m.Heir(began, "leader", ranked)
+	_, move := m.Heir(began.Add(leastHold), "leader", ranked)
+	require.True(t, move)
+}
+
 func TestAQueueIsNotADistance(t *testing.T) {
 	least, now := new(Least), time.Now()
 	least.Note(now, time.Millisecond)
