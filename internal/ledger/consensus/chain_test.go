@@ -181,6 +181,14 @@ func TestAChainBeginsWithTheBranchThatIsAhead(t *testing.T) {
 	}
 }
 
+func TestTheFirstOfAChainKeepsItsPlaceBehindAQueue(t *testing.T) {
+	s, m := chained(t)
+	m[0].node.chain.full.until = math.MaxInt
+	m[0].node.SetGrace(m[1].name, time.Second)
+	s.blocked = func(from, to string, _ Message) bool { return from == m[1].name && to == m[0].name }
+	require.Zero(t, s.carried(m[0], lagTicks-1)[m[0].name+m[2].name])
+}
+
 func TestAFollowerLeavesAFeederWhoseLinkIsTooThin(t *testing.T) {
 	s, m := zoned(t)
 	m[0].node.cfg.Congested = func(name string) bool { return name == m[2].name }

@@ -131,7 +131,7 @@ func (n *Node) followers() (followers []follower) {
 			continue
 		case replica.Learner || n.suspended(p.name):
 			f.rank = voteless
-		case answered && n.ticks >= p.silentAt:
+		case answered && n.ticks >= p.silentAt+n.excuse(p):
 			f.rank = silent
 		case p.route.match < max(n.ago(slowTicks).commit, 1):
 			f.rank = late
@@ -151,6 +151,15 @@ func (n *Node) followers() (followers []follower) {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.distance, b.distance))
 	})
 	return followers
+}
+
+// excuse is how much longer a follower that saves wait for may be silent behind a queue, under a heavy load. It is the only one
+// on the leader's full link, and whoever took its place would be sent all that is in that queue again.
+func (n *Node) excuse(p *peer) int {
+	if p.route.needed && n.heavy() {
+		return p.graceTicks
+	}
+	return 0
 }
 
 // lags reports whether a follower is further behind than batches and distance explain.
