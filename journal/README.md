@@ -70,6 +70,10 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A challenge's age when the ledger's time has missed an outage](freshness.md)
 - [Where the ledger's lead goes](placement.md)
 - [The ledger at 100,000 checks a second](ledger-at-100000.md)
+- [Streams: catching up outside the turn that commits](streams.md)
+- [The chain, and when it gives way to two branches](chain.md)
+- [A slow replica costs no more than a dead one](slow-leaders.md)
+- [One entry in 4 ms](entry-pace.md)
 - [A committed entry is final](committed-is-final.md)
 
 ## Keys, evidence and operating

@@ -125,3 +125,14 @@ when the zone was lost, and nothing was saved for over 3 s. In another the leade
 | No answer was checked | Each is checked, and read back | |
 
 A first run of 0.7.0, at 4,000 a second on three crowded cores, gave 1,800 bytes a save out of the leader and 851 out of a feeder, which is near the roofline's 1,690 and 811.
+
+## What was built
+
+| Cause | Decision | What it gains by itself |
+|---|---|---|
+| Catching up in the Raft lock | [Streams](streams.md) | At a quarter of the rate, a loss of 12 s is mended in 2.5 s, and nothing is missed |
+| Two copies on the leader's link | [The chain](chain.md) | 830 bytes a save in place of 1,600. A link that carried 17,700 a second carries 24,900 |
+| Slow replicas | [Slow leaders hand over](slow-leaders.md) | A slow disk costs 190 ms in place of 510. A starved leader misses none in place of most |
+| The cost of each entry | [One entry in 4 ms](entry-pace.md) | Half the CPU at 4,500 a second under the driver, and an eighth less at 75,000 |
+
+Together they raised the limit on one machine from 166,000 to 283,000 a second, by the medians. [The runs on eight machines](ledger-on-machines.md) have the loss and return of a zone at the full rate.

@@ -1,0 +1,49 @@
+# The chain, and when it gives way to two branches
+
+## The problem
+
+With feeders the leader sends two copies of each save, 1,600 bytes, so 1 Gbit/s carries 74,000 a second. In a chain each replica sends one. But one slow link then holds up every save, and nothing shows which.
+Two branches survive any one fault with no pause, and show who is slow.
+
+## The comparison
+
+With [streams](streams.md) the two differ only in who feeds whom. `regionlab herd` played 25,000 a second on six crowded cores, one run each, with no stolen time. The feeders are 0ef45358 with the chain turned off.
+The first table caps what each replica sends at 230 Mbit/s, with Linux's HTB in a network namespace. That is a quarter of the load on a quarter of 0.9 Gbit/s. The leader's zone is lost for 6 s.
+
+| Capped | Saved a second | Missed in a million | Longest wait, ms | Caught up, s | Most bytes out a save |
+|---|---|---|---|---|---|
+| 0.7.0 | 17,417 | 310,500 | 1,086 | 10.1 | 1,619 |
+| Feeders | 17,691 | 290,846 | 1,092 | 8.9 | 1,598 |
+| **The chain** | 24,909 | 4,381 | 793 | 15.9 | 830 |
+
+| No cap. Followers pause, get 150 ms slower and die, in turn | Missed | p99 during the faults, ms | Longest wait, ms |
+|---|---|---|---|
+| Feeders | 0 | 97 | 137 |
+| The chain | 0 | 116 | 204 |
+
+So each wins somewhere, and both are kept, as two shapes of one router. Under 10 MB a second a second copy costs little, and there are two branches. Above that, or on a link that cannot carry them, there is a chain.
+When saves are 50 to 75 ms late the leader tries the branches. If that helps they stay, and if not, its own link is full. Each choice stands for 2 s, and twice as long if it recurs.
+
+The driver's bodies are 700 bytes. Real proposals are about 40 bytes larger than its own, which would leave the leader near 870. That was not measured.
+
+## What failed
+
+| Guess | What happened | Now |
+|---|---|---|
+| Pings show that the leader's link is full | BBR keeps the queue under their 25 ms. Branches stayed for 4 s on a full link | The branches are tried for 150 ms |
+| Two late branches show a full link | The near one took the larger share, and kept up. They stayed for 2.3 s | Saves that stay late show it |
+| The load says when to chain | Two copies on a thin link never reach that load | A full link makes any load heavy |
+| A follower that is under 1.5 s behind is steady | It was put first, and saves waited for it | It must stay within 250 ms for 2 s |
+| Those that catch up can take any feeder | A fifth of the checks were missed, probably since a feeder that saves needed then sent two copies | They follow the chain's end, in a fixed order |
+
+## What is left
+
+When three replicas' links fall to a third under load, the chain serves more, but some checks wait longer. Feeders refused 53 and 54% with a p99 of 750 and 778 ms. The chain refused 28 and 22%, with 2,406 and 2,540 ms.
+Its first follower fell silent behind the queue and was replaced, which sent that queue again. It now gets the queue's grace. Five runs then refused 16 to 35%, with p99s of 528, 559, 769, 1,352 and 2,336 ms. The slow ones were not traced.
+
+The capped chain's misses came after the zone's return, and were not traced either.
+
+## Packs and the backup
+
+Any replica could already send a pack when the leader was slow to. So the last of the chain, whose link is idle, now goes first. The backup stays with the leader: each piece is fenced by its term, and confirmed by a read
+that only a leader can make. With a backup the leader therefore still sends about a second copy. No run with the archive on was made at a high rate.
