@@ -25,6 +25,9 @@ The drivers for 400 and 1,000 verifiers ran side by side on 8 cores each, with `
 | Its wait at p50, ms | 45.9, 29.6, 33.5 | 36.4, 34.4, 38.2 | | |
 | At p99 | 96.0, 63.2, 70.0 | 69.0, 66.5, 73.5 | | |
 
+One later run of `three-sites --scale 0.1 --seconds 22` (4b645e81) gave a p99 of **100.2 ms**, against the mark of 100, with none missed and 97.1% of the hinted provable checks confirmed.
+0.7.0 was not run beside it. 0.6.0 had 94 ms and 98.3% of the provable on another day.
+
 0.7.0 served more with 1,000 verifiers than with 400, which only the drivers' different cores can explain. So the full rate's gain is uncertain by a tenth, and so is the cost of a larger fleet.
 
 The price is time. At 1,500 a second an ask's median wait rose from 0.4 to 2.7 ms, and a submission's from 9.4 to 15.0. At 6,000 they rose from 0.7 to 4.4, and from 12.3 to 17.5.
@@ -92,6 +95,9 @@ One run each on seven crowded cores, so at a small scale. All four promises held
 Two more runs of that `greedy-tenant` say only that the machine was full. With a load average over 100 on its 32 cores, turns missed 5,207 in a million. With both programs at once and one of up to 355, 0.7.0 missed 891,092 and turns 803,848.
 In that `failover` 92.5% of the hinted provable checks were confirmed, against 96.7%. The machine's other work differed, and `gameday` on quiet cores shows no such loss. But challenges now leave in clumps, which a verifier that is nearly full may feel.
 `pauses` at its full 14,000 a second overloaded those cores, lab and all, and missed 95%. The promises held there too.
+
+**`bad-night`, `failover` with 50,000 in flight, and `greedy-tenant` on quiet cores are still to be run.** The last two were tried with both programs side by side, on 16 quiet cores each.
+A limit of 115 s was too short, and ended them before either program had a result.
 
 ## What stands in the way
 
