@@ -88,7 +88,7 @@ func (n Network) Rank() (ranked []Candidate) {
 			case n.Starved(r) && (name != n.Leader || rescue):
 				c.Cost += starvedPenalty
 			case rescue: // Its neighbour may be nearly as slow, so speed counts for more than distance.
-				c.Cost += starvedPenalty * r.Apply / leader.Apply / starvedBy
+				c.Cost += time.Duration(float64(starvedPenalty/starvedBy) * r.Apply.Seconds() / leader.Apply.Seconds())
 			case name == n.Leader:
 				c.Cost -= min(n.Queue, longestQueue)
 			}
