@@ -194,6 +194,8 @@ func (v version) Open(ctx context.Context) (io.ReaderAt, int64, error) {
 	info, err := v.stat(ctx)
 	if missing(err) {
 		return nil, 0, fs.ErrNotExist
+	} else if err == nil && info.Size < 0 {
+		return nil, 0, errors.New("the archive, or a proxy before it, does not give an object's size")
 	}
 	return io.NewSectionReader(opened{ctx, v, info.ETag}, 0, info.Size), info.Size, unreachable(err)
 }

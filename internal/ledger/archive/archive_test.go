@@ -88,6 +88,22 @@ func TestAConnectionThatEndsIsNotALostPack(t *testing.T) {
 	require.False(t, pack.Lost(err), err)
 }
 
+// Readers make a buffer of the size that Open gives.
+func TestAnObjectWithNoStatedSizeIsNotOpened(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	bucket, err := archive.New(server.URL + "/packs")
+	require.NoError(t, err)
+	_, err = pack.ReadObject(t.Context(), bucket, "one")
+	require.ErrorContains(t, err, "size")
+	require.False(t, pack.Lost(err), err)
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
 	for address, want := range map[string]string{
