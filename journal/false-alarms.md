@@ -61,6 +61,8 @@ All 28 had 10 or 30 ms of jitter.
 A slow clock beside a queue that grows as fast in the other direction gives the same readings as a queue alone. With a queue that stops at 300 ms, a clock that loses 0.3%, 2% or 10% is found in 110, 18 or 3.6 s, where 0.7.0 took 25, 6 or 1.5.
 Whoever steers the delay gains nothing by that: behind a queue of 300 ms that drains, both take 125, 22 or 4.8 s.
 
+The tester's script was played again at 1c970204, with the floor, once in each mode. With a rising delay from two verifiers, and from all five, no clock was blamed, and none of 1,773 and 1,801 checks was missed or unconfirmed.
+
 ## A long list
 
 A rollback loses the end of a log, so a start reads only the objects past the last epoch that was compared, and the 16 before them, for a clone's lower revisions.

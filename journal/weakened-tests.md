@@ -65,7 +65,7 @@ Another second reader (a model) read the changes to the tests of consensus that 
 | `TestCatchingUpIsPacedWhileEntriesAreAdded` | The bound is the allowance's growth, where it was a fixed cap | Looser, as the cap is deleted. The bound passes the whole backlog after about 60 of its 80 steps, and is worked out from the product's own constants. It still fails with no pacing |
 | `TestAFeederPassesOnOnlyTheLeadersEntries` | Rewritten for standing orders. The old one stays for 0.7.0's | Stricter, by an earlier leader's order |
 | The random simulations | Even seeds mix chains, feeders and neither | More is covered, but every seed has a new course. Seed 24 of the forces with five replicas stopped at one commit, and no longer shows that. It ends like [the known stops](bugs/forces-in-a-row-stop-the-ledger.md) |
-| `TestRandomOperations` | This reader made a short run play on, up to a full run's 20 seeds, until each kind of event has occurred | Every seed and check stays. Six seeds no longer shut a replica out. Nobody else has read this change |
+| `TestRandomOperations` | This reader made a short run play on, up to a full run's 20 seeds, until each kind of event has occurred | Every seed and check stays. Six seeds no longer shut a replica out. [Another reader](#late-fixes) agrees |
 
 A third (a model) read the changes to the tests of [admission](counted-queue.md), [turns](coordinator-turns.md) and the clients, and those to `.ci`, the scenarios and the lab's checks since then.
 
@@ -100,3 +100,20 @@ A tester (a model) read every test that those changes edited.
 | `TestEverFewerChecksMayCarryWhileThereIsNoRoom` | Carrying ends within 6 s, and not 3 | It follows a changed rate, and promises nothing about verdicts |
 | `TestCarryingBeginsWithClusterVersion4` | A forged report gets a verdict, and not retry-later | The tester's own change, with [its cause](bugs/forged-report-sheds-coordinators.md). It also requires that a coordinator which is behind counts true reports |
 | The others | New columns and fields | As strict |
+
+### Late fixes
+
+Another reader (a model) read the last fixes to slow clocks, consensus, placement, carried reports, witnesses and the archive's list, and the changes to `lab/run` and `.ci`.
+It found [a crash](bugs/archive-gives-no-size.md), now fixed, and [a cost on very slow disks](bugs/slow-disks-pass-for-hung.md).
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestRandomOperations` | It plays on until each event has occurred | As strict. Seeds are only added, and a violation in any of them fails it |
+| The simulated disk | Reading the term of an unwritten entry panics | Stricter |
+| `TestASlowClockIsFoundAsSoonThoughItsRouteChanges` | It also runs with roll calls | Stricter |
+| `TestCarryingBeginsWithClusterVersion4` | A verdict in place of retry-later | As strict. It requires INCONCLUSIVE under the earlier rule, and its planted bugs guard both sides of the version |
+| The model of watched servers | A late first confirmation names witnesses | It follows the code's rule, so it cannot judge that rule. Two direct tests do |
+| The planted bug of a lead that rests on a failing disk | A unit test catches it, and not the cluster's | The cluster's test is unchanged. No cluster's test now depends on that guard |
+| The planted bug of a starved leader | It turns the whole rescue off, and not the penalty alone | Coarser. The test still requires the move, and now also its heir |
+| The lab's lines | They get the cores that small verifiers leave | No limit or count changes. It is the lab's gain, so runs before and after it do not compare |
+| The step `carried` | New | It shows that some verdict carried answers, and not that all did |

@@ -1,0 +1,24 @@
+# Disks that are all very slow pass for hung ones, and cost elections (open)
+
+**Found by** a second reader (a model) of [the leader that resigns](../lasting-faults.md), in the simulation of consensus. No run broke a promise or stopped for good.
+
+**How it shows.** Every disk takes a second or more for a write, each 275 ms more than the one before, and one entry is proposed at each tick for 60 s. Each figure is from one run.
+
+| Replicas | Quickest disk | Leader crashes | Terms, without and with 34d6aaae | Seconds with no leader |
+|---|---|---|---|---|
+| 5 | 1 s | No | 5, 6 | 2.8, 3.5 |
+| 5 | 1.5 s | No | 9, 15 | 5.1, 9.5 |
+| 5 | 2.25 s | No | 15, 14 | 11, 13 |
+| 5 | 3.75 s | No | 16, 16 | 17, 19 |
+| 3 | 2.25 s | Yes | 3, 4 | 2.8, 5.6 |
+| 3 | 3.75 s | Yes | 4, 5 | 4.5, 12 |
+| 5 | 3.75 s | Yes | 4, 5 | 4.3, 8.9 |
+
+The other 17 cases were the same either way, among them all in which the leader's disk was quick. These runs tell no replica how long writes take, as a real one is told, so the terms without that commit are probably too many.
+
+**Likely cause.** `blocksAMajority` takes a commit that is 1.5 s late for one that never comes. And a voter that has just stalled counts as working, on a peer's word, for 300 ms longer than as reached.
+`hangs` holds a pre-vote back behind any write of over 2 s.
+
+**Why it stays.** No fix was tried. Such disks miss every check anyway. One could require that nothing at all has committed, and scale both limits by the time of a write.
+
+**Test.** None yet.
