@@ -79,6 +79,7 @@ type Bank struct {
 	// stood is how long a long queue has not been going away, and fitted how long the demand has been within the budget.
 	stood, fitted time.Duration
 	cut           cut
+	recovery      recovery
 	limited       bool
 	burst         burst
 	forecast      forecast
@@ -150,6 +151,7 @@ func (b *Bank) step(now, elapsed time.Duration) {
 	if full && !b.limited {
 		b.limited, b.burst = true, burst{now + b.delay(), b.capacity}
 	}
+	b.watchStall(now, elapsed)
 	b.watchCut(now, elapsed)
 	b.budget = b.steer()
 	b.lift(now, elapsed, full)
@@ -279,7 +281,7 @@ func (b *Bank) watchCut(now, elapsed time.Duration) {
 	case now-c.movedAt > b.delay()+wait-b.floor && b.capacity < followedTo*c.capacity:
 		b.floor, b.queue, b.capacity = min(c.low, wait), 0, max(b.capacity, c.capacity)
 	}
-	if b.busy() && b.service.steps[0] > 0 {
+	if b.busy() && b.service.steps[0] > 0 && now >= b.recovery.shownAt {
 		Smooth(&b.capacity, b.service.rate, elapsed, b.floor+rateSteps*b.Step)
 		b.floor -= time.Duration(float64(b.floor-b.least) * elapsed.Seconds() / floorLife.Seconds())
 	}
