@@ -88,8 +88,10 @@ func (n *Node) opening() bool { return n.ticks < n.ledAt+openingTicks && !n.heav
 
 func (n *Node) feeds(p *peer) bool {
 	return n.role == raft.StateLeader && p.route.feeder != nil && n.ticks >= p.route.unfedUntil && !n.opening() &&
-		(n.cfg.Unfed == nil || !n.cfg.Unfed())
+		!n.unfed()
 }
+
+func (n *Node) unfed() bool { return n.cfg.Unfed != nil && n.cfg.Unfed() }
 
 // distance counts a route that is in use as a little shorter, so that noise changes nothing.
 func (n *Node) distance(from, to string, inUse bool) time.Duration {

@@ -36,3 +36,12 @@ func (n *Node) limitToCompared(response *raftpb.Message) {
 		response.Index = n.comparedUpTo
 	}
 }
+
+// probeEntries returns what a probe carries after an applied entry. A follower of release 0.7.0 acknowledges all that it has
+// committed, unless an entry shows it a conflict. Raft's search stops where the logs part, so the next entry does.
+func (n *Node) probeEntries(after uint64) []*raftpb.Entry {
+	if !n.unfed() {
+		return nil
+	}
+	return n.entries(after+1, after+2)
+}

@@ -245,7 +245,7 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 	case appends && p.route.matched: // a stream carries its entries
 	default:
 		if appends && m.GetIndex() < n.applied {
-			m.Entries = nil // They start with a blank.
+			m.Entries = n.probeEntries(m.GetIndex()) // What Raft put there starts with a blank.
 		}
 		n.send(p, Message{kind: kindRaft, token: p.got, raft: m})
 	}
