@@ -96,8 +96,28 @@ Two more runs of that `greedy-tenant` say only that the machine was full. With a
 In that `failover` 92.5% of the hinted provable checks were confirmed, against 96.7%. The machine's other work differed, and `gameday` on quiet cores shows no such loss. But challenges now leave in clumps, which a verifier that is nearly full may feel.
 `pauses` at its full 14,000 a second overloaded those cores, lab and all, and missed 95%. The promises held there too.
 
-**`bad-night`, `failover` with 50,000 in flight, and `greedy-tenant` on quiet cores are still to be run.** The last two were tried with both programs side by side, on 16 quiet cores each.
-A limit of 115 s was too short, and ended them before either program had a result.
+`failover` and `greedy-tenant` were then tried with both programs side by side, on 16 quiet cores each. A limit of 115 s ended them before either had a result.
+
+**The whole `failover` still has no result.** 0.7.0 and 065cd572 took turns on 32 quiet cores, with the later lab. A limit of 120 s was too short again, and ended all six runs as the lab stopped the nodes. Allow 180 s.
+What is left is the lab's line of progress after it had checked 60 s, about 252,000 of some 420,000 checks. No rule was broken by then. The rest, the final judgement of the promises and the number in flight were not seen.
+
+| `failover`, in part | 0.7.0 | 065cd572 |
+|---|---|---|
+| Missed | 11,446, 11,517, 10,881 | 11,399, 10,354, 10,958 |
+| Of checks | 252,336, 252,131, 251,704 | 252,068, 251,267, 251,840 |
+| Hosts took, % | 2.46, 0.13, 0.21 | 3.20, 0.07, 0.05 |
+
+The ranges overlap. These ran once each on the seven crowded cores, with 0.7.0 second. All four promises held, no cheater passed, and the host took under 0.1%.
+
+| 0.7.0; 27f4e620 | Missed in a million | With a majority | p99, ms | Hinted provable confirmed, % | Coordinators' cost |
+|---|---|---|---|---|---|
+| `bad-night --scale 0.05` | 156,969; 1,032 | 118,948; 0 | Endless; 586 | 85.29; 99.55 | 7,398; 6,088 |
+| `greedy-tenant --scale 0.04` | 0; 0 | 0; 0 | 185; 146 | 98.26; 98.42 | 2,441; 2,463 |
+
+In that `bad-night` verdicts paused for 16.4 s with 0.7.0, and 0.65 s with 27f4e620. The cause was not looked for, and one run proves no gain.
+The greedy tenant raised the others' p99 by up to 245 and **163 ms**, against a mark of 20, at load averages of 15 to 51.
+
+**Still to be run on quiet cores: `failover` to its end, `greedy-tenant` and `bad-night`.**
 
 ## What stands in the way
 
