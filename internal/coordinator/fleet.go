@@ -109,13 +109,13 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 		return nil, errors.New("the catalog has no settings")
 	}
 	f := &fleet{revision: standing.Revision(snapshot), speed: settings.Speed, indexes: map[string]int{}}
-	metros := enrol.ListedMetros(snapshot)
+	odd := enrol.OddListings(snapshot)
 	for _, v := range catalog.Verifiers.All(snapshot, "") {
 		if standing.Listed(snapshot, v.Listing) != standing.InService {
 			continue
 		}
 		entry, _ := catalog.Listings.Get(snapshot, v.Listing)
-		if metros.Of(entry.Metro) != entry.Metro { // KeepWarm is about to list it again.
+		if odd[entry.Verifier] { // KeepWarm is about to list it again.
 			continue
 		}
 		listing, err := c.listing(snapshot, challenge.ListingIDOf(entry.Listing))

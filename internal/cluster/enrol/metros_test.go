@@ -81,3 +81,33 @@ func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
 func TestATownBetweenTwoMetrosDoesNotMakeThemOne(t *testing.T) {
 	require.Equal(t, []string{"Boulder", "Denver"}, listedMetros(t, map[string]float64{"Denver": 0, "Broomfield": 18, "Boulder": 30}))
 }
+
+// Otherwise its verifiers and one other metro's would pass for three metros.
+func TestAMetroThatOutgrowsItsNeighbourHasOneName(t *testing.T) {
+	c := catalog.New(catalogtest.New())
+	join := func(name, metro string, kmNorth float64) {
+		node := Node{Spec: api.NodeSpec{Name: name, Role: "verifier", Metro: metro, Position: api.Point{Lat: kmNorth / geo.KmPerDegree}}, PublicKey: make([]byte, 32)}
+		require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
+			Nodes.Put(tx, name, node)
+			list(tx, &node, &catalog.Settings{Lab: true}, true)
+			return nil
+		}))
+	}
+	listed := func() (metros []string) {
+		for _, v := range catalog.Verifiers.All(c.Snapshot(), "") {
+			listing, _ := catalog.Listings.Get(c.Snapshot(), v.Listing)
+			metros = append(metros, listing.Metro)
+		}
+		return metros
+	}
+	join("a", "Trenton", 0)
+	join("b", "Verona", 20)
+	join("c", "Verona", 90)
+	join("d", "Verona", 60)
+	require.Equal(t, []string{"Trenton", "Trenton", "Verona", "Verona"}, listed())
+	require.Equal(t, map[string]bool{"a": false, "b": true, "c": false, "d": false}, OddListings(c.Snapshot()))
+
+	require.NoError(t, RespellMetros(t.Context(), c))
+	require.Equal(t, []string{"Trenton", "Verona", "Verona", "Verona"}, listed())
+	require.Equal(t, map[string]bool{"a": false, "b": false, "c": false, "d": false}, OddListings(c.Snapshot()))
+}
