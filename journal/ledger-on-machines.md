@@ -43,3 +43,31 @@ d51c2012, on other machines again. Over the set, hosts took 32, 10, 11, 16 and 3
 | 200,000 with no fault | 56% | 164,105 | 299,902, with 141,836 saved a second | | | 725 | | 875 |
 
 In the second run the lead moved three times between the two replicas of one zone, before any fault.
+
+## Fourth set: in turn with 0.7.0
+
+f11909d6 and 0.7.0, each with its own client and admission, in the order of the rows. These were the worst machines of the four sets: hosts took 19, 40, 52, 30 and 29% of the replicas', and about half of the load's.
+
+| 100,000 a second | Most that a host took | Missed in a million | Before the fault | While away | After | Longest wait, ms | Caught up | Bytes | Replicas' µs |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.7.0 | 39% | 169,377 | 0 | 0 | 357,065 | 2,434 | Not in 30 s | 1,602 | 92 |
+| New | 77% | **303,656** | 55,293 | 977,516 | 224,125 | 10,057 | 3.7 s, at a tenth of the rate | 1,423 | 68 |
+| 0.7.0 | 72% | 317,677 | 5,830 | 499,861 | 466,938 | 3,231 | Not in 30 s | 1,584 | 85 |
+| New | 59% | **1,603** | 0 | 0 | 3,381 | 1,806 | Not in 30 s | 932 | 65 |
+| 0.7.0 | 60% | 28,185 | 0 | 4,224 | 57,804 | 1,608 | Not in 30 s | 1,581 | 84 |
+| New | 65% | **259,209** | 10,421 | 592,893 | 305,253 | 5,324 | 27.0 s | 861 | 65 |
+
+| Asked for 200,000, with no fault | Saved a second | Most that a host took, % |
+|---|---|---|
+| 0.7.0 | 128,889, 115,730, 73,721 | 52, 68, 45 |
+| New | 162,429, 143,696, 169,076 | 61, 47, 53 |
+
+**The mark is missed, and on starved machines the new code misses no fewer than 0.7.0 through a zone's loss.** Without a fault it saves 1.4 times as many, by the medians.
+
+## What stands in the way
+
+1. **A follower that lags before the loss.** In the two bad runs, a starved follower was 612,000 and 260,000 saves behind when the zone was lost. The majority then needed it, and saves stopped for 9 s and 2 s. The leader refuses nothing to keep it current.
+   The chain may add to that lag, since such a follower is fed last. Feeders with the new admission ran only once, on quieter machines, so that is not shown.
+2. **Admission after that stop** took 14 s to return to the full rate. 1a5fa389 mends that in the simulation, and has not run on machines.
+3. **Catching up** took over 25 s in every run of the chain but the one whose rate had collapsed.
+4. **The machines.** A host's share moves from 24 to 77% between runs, which is more than most changes. Three pairs cannot rank two designs here.

@@ -67,3 +67,53 @@ the tenant had too many open challenges, 85,441 that verifiers were full, and 41
 3. The leader spent 31% of its time reading its store: looking up repeated submissions, entries for marks, and verdicts for readers. That too grows with the queue.
 4. The ledger called itself full at second 17, at 45,000 a second, and verdicts fell to 14,000. At the peak a commit took 23 ms and the leader was a third idle. So admission probably took queues at the coordinators for the ledger's.
 5. The lab used more cores than the product, and its delay lines were 3.1 ms late at p99, which is why few were confirmed. It must be cheaper before the next table. Reading the audit log afterwards took 106 s, at 14,000 verdicts a second.
+
+## The second table
+
+Where does the time go after turns, the chain, the new admission, carrying and clients that spread? fdbb1e65 ran **once**, with the same command on 87 other machines. So the two tables do not time the code.
+
+**61,439 of 100,190 checks a second got a verdict, and 315,056 in a million were missed.** Of the provable that got a verdict, 89% were confirmed. No cheater passed, but **the run broke a promise**: [one metro counted as two](bugs/suburb-keeps-its-neighbours-name.md), since fixed.
+
+| At the peak | First table | Second | Limit, as above |
+|---|---|---|---|
+| Typical wait, ms | 792 | 1,104 | About 39 |
+| The same at 45,000 a second, before the leap | 244 to 924, and then refusals | 118 to 146 | |
+| Slowest 1% | No verdict | No verdict | About 87 |
+| Coordinators, µs a check | 993 | 814 | 115 |
+| Their cores at 45,000 a second | 53 | 38 | 5 |
+| Replicas, µs a check | 117 | 112 | 40 |
+| Verifiers | 1,136 | 1,058 | 370, or 160 |
+| The lab: load, delay lines, proxies | 1,297, 1,469, 481 | 1,249, 1,490, 495 | |
+
+| Phase, ms | Half done | 90% | 99% | The last |
+|---|---|---|---|---|
+| Asking | 24 | 129 | 15,968 | 24,535 |
+| Of that, the lab's generator was late | 0.2 | 5 | 3,920 | 5,243 |
+| Measuring, over flight time | 48 | 234 | 860 | 3,317 |
+| Of that, in the lab | 9 | 165 | 808 | 3,257 |
+| Of that, in the verifier that reported last | 25 | 85 | 177 | 701 |
+| Submitting | 112 | 1,724 | 4,832 | 20,311 |
+| Of that, until judged; the roll call; saving | 9; 20; 52 | | 350; 125; over the last bucket | |
+| Of saving, the commit; the sync | 22; 2.4 | | 511; 11 | |
+
+| Machines, mean % of their cores | User | Kernel | Taken by the host | Idle for the disk | Idle | Of user and kernel, not ours (tunnels) | Mbit/s out |
+|---|---|---|---|---|---|---|---|
+| Load | 20 | 26 | 13, up to 63 | 0 | 41 | 16 | 169 |
+| Verifiers, with their delay lines | 33 | 38 | 7, up to 43 | 0 | 23 | 12 | 36 |
+| Coordinators, with their proxies | 28 | 30 | 11, up to 50 | 1 | 30 | 18 | 176 |
+| The busiest replica | 19 | 30 | 2 | 4 | 46 | 18 | 601 |
+| The others | 8 | 20 | 3 | 4 | 65 | 11 | 60 to 548 |
+
+| Verdicts, mean ms | Wait | Generator late | Asking | Flight | Lab | Verifier | Prover | Submitting |
+|---|---|---|---|---|---|---|---|---|
+| The middle fifth | 260 | 1 | 30 | 23 | 20 | 57 | 8 | 122 |
+| The slowest 1% | 21,528 | 1,973 | 15,550 | 18 | 537 | 5 | 1 | 3,445 |
+
+**Why the last were last:** a slower machine. One load machine's host took 63% of it, and it sent a tenth of what the others did. Its share of the checks, a twentieth, is probably the tail, which began before the leap. The lab does not move a starved generator's load.
+
+## What stands in the way
+
+1. **The ledger is the first limit now, and it is waiting, not computing.** 366,488 of 426,850 refusals named it. A commit's p99 rose from 88 to 511 ms, while its machines were half idle and their hosts took under 6%. Its own driver [saves 100,000 on worse machines](ledger-on-machines.md).
+   The difference is not traced. In the whole lab each hop of the chain passes a proxy, real records are larger, a fifth had carried answers, and there are 18 coordinators.
+2. **The lab** still uses more cores than the product, and one starved load machine alone misses far more than 100 in a million.
+3. **Coordinators** take 50 cores at 61,000 a second, where the target allows about 30 at 100,000. Eighteen of them are too many: a full one costs 259 µs a check.
