@@ -1,4 +1,4 @@
-# A follower of 0.7.0 could be counted for entries that it lacks (fixed, but for one case)
+# A follower of 0.7.0 could be counted for entries that it lacks (fixed, but for two cases)
 
 **Found by** a tester (a model), by reading. It was in no release, and no run has shown it.
 
@@ -13,3 +13,5 @@ and may return a verdict that no majority has.
 The leader refuses a follower whose last applied entry differs from its own, so this also needs that follower to have applied more than the leader has.
 
 **Test.** `TestAProbeHasAnEntryWhileAFollowerMayBeOfTheLastRelease` checks the probe. None plays a force with a real follower of 0.7.0, and nobody else has read this fix.
+
+A second reader, a model, found the other case by reading. 0.7.0 compares only entries that it has applied, so one that it has merely committed shows it no conflict. Two replicas of 0.7.0 have that gap too.
