@@ -306,6 +306,6 @@ func TestALongListDoesNotDelayTheReturnAfterARestart(t *testing.T) {
 		c := s.NewClient(identity.Coordinator)
 		_, err = c.Head(patient(t), "north")
 		require.NoError(t, err)
-		require.Less(t, time.Since(began), 5*time.Second)
+		require.Less(t, time.Since(began), 3*time.Second)
 	})
 }
