@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/cpu"
 	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/cluster/catalog"
@@ -30,6 +31,9 @@ import (
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
 )
+
+// Rigs run in fake time. A coordinator that rated its cores by real CPU time would take them for full.
+func init() { cpu.Used = func() time.Duration { return 0 } }
 
 const northline = "northline"
 

@@ -11,6 +11,9 @@ import (
 // smoothing is long enough that one garbage collection does not pass for load.
 const smoothing = 400 * time.Millisecond
 
+// Used returns the process's CPU time. Only tests in fake time replace it, before they begin: there, computing takes no time.
+var Used = used
+
 // A Gauge is a moving mean of the share of its cores that the process uses. It is safe for concurrent use.
 type Gauge struct {
 	mu     sync.Mutex
@@ -23,7 +26,7 @@ type Gauge struct {
 func (g *Gauge) Read() float64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.note(time.Now(), used(), runtime.GOMAXPROCS(0))
+	return g.note(time.Now(), Used(), runtime.GOMAXPROCS(0))
 }
 
 func (g *Gauge) note(now time.Time, used time.Duration, cores int) float64 {

@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/confine"
+	"regioncheck/internal/base/cpu"
 	"regioncheck/internal/base/sockets"
 )
 
@@ -73,6 +74,7 @@ func inFakeTime(t *testing.T, test func(*testing.T)) {
 	// Its heap is small, and a collection every few megabytes would take a tenth of its time.
 	debug.SetGCPercent(400)
 	sockets.Default = newNetwork()
+	cpu.Used = func() time.Duration { return 0 }
 	ended := make(chan struct{})
 	defer close(ended)
 	go exitOnHang(ended)
