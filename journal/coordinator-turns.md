@@ -119,6 +119,14 @@ The greedy tenant raised the others' p99 by up to 245 and **163 ms**, against a 
 
 **Still to be run on quiet cores: `failover` to its end, `greedy-tenant` and `bad-night`.**
 
+40480875 then took turns with 0.7.0 on 32 cores of their own. Every run kept the four promises, and neither scenario shows a gain.
+
+| | 0.7.0 | 40480875 |
+|---|---|---|
+| `failover`, 53,500 to 56,500 in flight: missed in a million | 93,844, 859,698, 61,473 | 853,234, 234,951, 31,485 |
+| Its wait for the host's cores, which the misses follow, % | 20, 44, 16 | 38, 17, 11 |
+| `greedy-tenant --scale 0.04 --seconds 84`, on a quiet host: the others' largest rise at p99, ms (mark 20) | 13.0, 22.7, 22.6 | 28.5, 29.0, 16.2 |
+
 ## What stands in the way
 
 One profile each, by `perf`, with the generated JSON, on the crowded machine:
