@@ -53,9 +53,10 @@ type Cluster struct {
 	guestCPUs []int
 	proxyCPUs []int
 
-	cutting sync.Mutex // guards cuts, and keeps CutUDP's calls in their order
-	cuts    cuts
-	proxies []*proxyProcess
+	cutting  sync.Mutex // guards cuts and sweepDue, and keeps CutUDP's calls in their order
+	cuts     cuts
+	sweepDue bool
+	proxies  []*proxyProcess
 }
 
 // New prepares a cluster, and starts its proxies but no node. The caller must Stop it.
@@ -75,6 +76,9 @@ func New(config Config) (*Cluster, error) {
 			m.argv = append([]string{config.Program}, m.arguments(&config)...)
 			if m.Role == scenario.Verifier {
 				m.argv = append(m.argv, vouching...)
+			}
+			if config.Distances.Real { // A filter on a multipath listener would not see its packets.
+				m.env = []string{"GODEBUG=" + os.Getenv("GODEBUG") + ",multipathtcp=0"}
 			}
 			c.members = append(c.members, m)
 		}

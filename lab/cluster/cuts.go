@@ -39,6 +39,7 @@ func (c *Cluster) cut(action scenario.Action, node string, step int) {
 	defer c.cutting.Unlock()
 	c.cuts.add(action, node, step)
 	c.tellProxies(&proxyOrder{Fault: &linkFault{Action: action, Node: node, Step: step}})
+	c.filterCuts()
 	if n, _ := c.config.Layout.Find(node); n.Role == scenario.Verifier && c.config.CutUDP != nil {
 		c.config.CutUDP(node, c.cuts.has(scenario.Cut, node) || c.cuts.has(scenario.BlockProbes, node))
 	}

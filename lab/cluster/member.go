@@ -28,6 +28,7 @@ type member struct {
 	down, paused int
 	lowerAtStart bool // it has given way, and the lab has not
 	earlierCPU   time.Duration
+	filter       filter
 	trouble      []error
 }
 

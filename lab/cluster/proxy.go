@@ -19,6 +19,9 @@ import (
 // little it has to do, so a large machine gets few for its size.
 func proxiesFor(cores int) int { return max(1, min(cores/4, 2+cores/12)) }
 
+// realTurn is the proxies' turn where zones are real. They are then spread over many hosts, and have little to do but wake.
+const realTurn = 500 * time.Microsecond
+
 // Any program that can run a cluster, a test included, can also be one of its proxies' processes.
 func init() { link.ServeForwarder(new(proxies).obey) }
 
@@ -64,6 +67,9 @@ func (p *proxies) obey(f *link.Forwarder, order *proxyOrder) (late []time.Durati
 
 func (p *proxies) setUp(f *link.Forwarder, setup *proxySetup) error {
 	p.network = newNetwork(setup.Distances, setup.LedgerMbit)
+	if setup.Distances.Real {
+		f.Turn = realTurn
+	}
 	for _, port := range setup.Ports {
 		routeFrom := func(caller netip.Addr) link.Route {
 			if backend := port.Offset - PortsPerNode; backend >= 0 {
@@ -84,6 +90,9 @@ func (c *Cluster) startProxies() error {
 	ports := c.proxiedPorts()
 	slices.SortStableFunc(ports, func(a, b proxiedPort) int { return cmp.Or(cmp.Compare(a.Node.Role, b.Node.Role), a.Offset-b.Offset) })
 	shares := make([][]proxiedPort, proxiesFor(runtime.NumCPU()))
+	if c.config.Distances.Real {
+		shares = shares[:max(1, len(shares)/2)]
+	}
 	for i, port := range ports {
 		share := i % len(shares)
 		if port.Node.Role == scenario.Replica && c.config.LedgerMbit > 0 {
@@ -132,7 +141,7 @@ func (c *Cluster) proxiedPorts() (ports []proxiedPort) {
 		}
 	}
 	for _, n := range c.config.Layout {
-		if n.Door.IsValid() && len(c.members) > 0 {
+		if n.Door.IsValid() && len(c.members) > len(c.membersOf(scenario.Replica)) {
 			ports = append(ports, proxiedPort{n, portSecond, n.Door, n.at(c.addresses[n.Name], portSecond)})
 		}
 	}

@@ -12,6 +12,8 @@ import (
 // Distances has the lengths of the links between nodes, and to tenants' backends.
 type Distances struct {
 	Zones scenario.Zones
+	// Real says that the hosts' own links have the delays between zones, and that Zones is therefore empty.
+	Real bool
 	// RoundTrips is by a zone's name, and then by a verifier's or a BackendName. What it lacks is left to Zones.
 	RoundTrips map[string]map[string]time.Duration
 }

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// turn is the least time from one round of a forwarder's work to the next. Under load it saves most of the waking,
-	// and makes each delivery half a turn late on average. See journal/lab-distance.md.
-	turn = 100 * time.Microsecond
+	// usualTurn is a Forwarder's Turn until that is set. See journal/lab-distance.md.
+	usualTurn = 100 * time.Microsecond
 	// One delivery in lateEvery has its lateness noted, until lateMost are waiting to be taken.
 	lateEvery, lateMost = 16, 1 << 19
 )
@@ -49,6 +48,10 @@ type Port struct {
 // A cut is silence, as on a real network. Nothing is refused or closed, UDP is lost, and what TCP sent meanwhile arrives
 // when the cut heals. The forwarder runs on one line, and only that line's thread may call its methods.
 type Forwarder struct {
+	// Turn is the least time from one round of work to the next. Under load it saves most of the waking, joins what
+	// one connection sent meanwhile, and makes each delivery half a turn late on average.
+	Turn time.Duration
+
 	line *line
 	// parked has all that waits for a cut to heal.
 	parked      map[receiver]bool
@@ -59,7 +62,7 @@ type Forwarder struct {
 }
 
 func newForwarder(l *line) *Forwarder {
-	return &Forwarder{line: l, parked: map[receiver]bool{}, complaintAt: -time.Hour}
+	return &Forwarder{Turn: usualTurn, line: l, parked: map[receiver]bool{}, complaintAt: -time.Hour}
 }
 
 // Serve starts to listen on a port.
@@ -131,7 +134,7 @@ func (f *Forwarder) run() {
 		if ready == len(events) {
 			continue
 		}
-		if rest := began + turn - Now(); rest > 0 {
+		if rest := began + f.Turn - Now(); rest > 0 {
 			nap := unix.NsecToTimespec(int64(rest))
 			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&nap)), 0, 0) // an interruption only shortens it
 		}

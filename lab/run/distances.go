@@ -33,7 +33,7 @@ func (p *Plan) backendURLs() map[[2]float64][]string {
 // distances gives a zone with a position the links of a prover there, without jitter or loss. None is slowed, since
 // nodes time only provers, and their patience with each other is not slowed either.
 func (p *Plan) distances() cluster.Distances {
-	d := cluster.Distances{RoundTrips: map[string]map[string]time.Duration{}}
+	d := cluster.Distances{Real: p.RealZones, RoundTrips: map[string]map[string]time.Duration{}}
 	if !p.RealZones {
 		d.Zones = p.Scenario.Zones
 	}

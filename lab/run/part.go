@@ -34,6 +34,9 @@ type Part struct {
 
 // Split places the plan on a list of hosts, has a regioncheck program install its cluster, and writes each host's part to dir as HOST.json.
 func Split(ctx context.Context, program string, plan *Plan, hosts string, firstPort int, dir string) error {
+	if plan.RealZones && plan.Scenario.LedgerMbit == 0 {
+		plan.Layout.DirectLedger()
+	}
 	if err := plan.Place(hosts, firstPort); err != nil {
 		return err
 	}
