@@ -25,8 +25,8 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	if txn.AwaitsList() { // or a restore could undo an erasure or a revocation that had been answered
-		if err := e.noteRemovals(); err != nil {
-			e.yieldToLister()
+		if err := e.upkeep.Tombstones.Record(); err != nil {
+			e.handOverSeldom()
 			return nil, fmt.Errorf("%w: note the erasures: %w", rpc.ErrElsewhere, err)
 		}
 	}

@@ -55,7 +55,7 @@ func (e *engine) watchFolder() error {
 // A folder that this process has filled is its own: an emptied replica may join a ledger that was founded again.
 func (e *engine) checkOwner() error {
 	var noted uint64
-	if list, err := store.ReadNote(e.note.FS, e.note.Path); err == nil { // noteRemovals reports one that cannot be read.
+	if list, err := store.ReadNote(e.cfg.CredentialsFS, e.tombstonesPath()); err == nil { // Upkeep reports one that cannot be read.
 		noted = list.Founding
 	}
 	if e.opened || noted == 0 || e.store.Applied().Index <= 1 {
@@ -63,7 +63,7 @@ func (e *engine) checkOwner() error {
 	}
 	founding, err := e.store.Term(1)
 	if err == nil && founding != noted {
-		err = fmt.Errorf("the data folder is of another ledger than %s: give this replica its own folder, or an empty one", e.note.Path)
+		err = fmt.Errorf("the data folder is of another ledger than %s: give this replica its own folder, or an empty one", e.tombstonesPath())
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/upkeep"
 )
 
 // canvassPatience is how long the peers in a force have to answer. It is less than the time for which answers count.
@@ -58,4 +60,22 @@ func (e *engine) canvass(c *call, names []string) error {
 		}
 	}
 	return nil
+}
+
+// hearBackup comes before a force. It commits what the backup shows to be committed, and says how far each of the two goes.
+func (e *engine) hearBackup(c *call) (found entry.BackupFinding, err error) {
+	if !e.upkeep.Backup.Kept() {
+		return found, nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, upkeep.ComparisonPatience)
+	defer cancel()
+	end, marks, err := e.upkeep.Backup.End(ctx, func() (entry.Position, error) { return ask(e, e.node.Last) })
+	e.confirmMarks(marks, nil, func() {})
+	found.End = end
+	found.Read = err == nil
+	if err != nil {
+		found.Failure = err.Error()
+	}
+	found.Confirmed, err = ask(e, e.node.Confirmed)
+	return found, err
 }

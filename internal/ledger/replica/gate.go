@@ -62,15 +62,15 @@ var (
 		},
 		{
 			name:  "the archive's backup has nothing that the log lacks",
-			holds: func(e *engine, _ []entry.Mark) bool { return e.witnessed() },
-			await: func(e *engine, c *call, _ []entry.Mark) error { return e.awaitWitness(c) },
+			holds: func(e *engine, _ []entry.Mark) bool { return e.upkeep.Comparison.Passed() },
+			await: func(e *engine, c *call, _ []entry.Mark) error { return e.upkeep.Comparison.Await(c.ctx) },
 		},
 	}
 	// mayServe are all that a coordinator's request needs. The last may add to the log, and so follows the rest.
 	mayServe = slices.Concat(hasWhatClientsSaw, isWhole, []condition{{
 		name:  "the log has every erasure and revocation on this replica's list",
-		holds: func(e *engine, _ []entry.Mark) bool { return e.repaid.Load() },
-		await: func(e *engine, _ *call, _ []entry.Mark) error { return e.repay() },
+		holds: func(e *engine, _ []entry.Mark) bool { return e.upkeep.Tombstones.Replayed() },
+		await: func(e *engine, _ *call, _ []entry.Mark) error { return e.upkeep.Tombstones.Replay() },
 	}})
 )
 

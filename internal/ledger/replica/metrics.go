@@ -73,20 +73,20 @@ func newMetrics(r *Replica) *metrics {
 	count("packs", "Packs of old verdicts.", func(e *engine) int { return len(e.store.Snapshot().Packs) })
 	count("archived_packs", "Packs that have left the disk for the archive.", func(e *engine) int { return e.store.Snapshot().Archived })
 	count("archive_wait_seconds", "How long the oldest pack that is not archived has waited.", func(e *engine) int { return int(e.store.ArchiveWait().Seconds()) })
-	count("unindexed_packs", "Archived packs that the search index lacks, on the leader.", (*engine).unindexedPacks)
+	count("unindexed_packs", "Archived packs that the search index lacks, on the leader.", func(e *engine) int { return e.upkeep.Unindexed() })
 	count("damaged_index_segments", "Parts of the search index that were found missing or altered since the start.", func(e *engine) int { return e.store.IndexDamages() })
 	count("unpacked_verdicts", "Verdicts that are still in the log.", func(e *engine) int {
 		packed := e.store.Snapshot().Verdicts
 		return int(e.store.Applied().Verdicts - packed)
 	})
-	count("packing", "1 while a pack is being made.", func(e *engine) int { return int(e.packing.busy.Load()) })
-	count("lost_packs", "Packs that were found missing or altered, and are not repaired.", (*engine).lostPacks)
+	count("packing", "1 while a pack is being made.", func(e *engine) int { return e.upkeep.Packer.Busy() })
+	count("lost_packs", "Packs that were found missing or altered, and are not repaired.", func(e *engine) int { return e.upkeep.Scrubber.Lost() })
 	flag("archive_failing", "1 if the archive cannot be reached, written or purged, or lacks a pack.", func() bool { return r.member().ArchiveProblem != "" })
 	count("pending_removals", "Erasures and expiries whose data may still be on this disk or in the archive.", func(e *engine) int {
-		_, _, pending := e.purgeProgress(e.currentStatus().Leader)
+		_, _, pending := e.upkeep.Purges.Progress(e.currentStatus().Leader)
 		return pending
 	})
-	count("backup_age_seconds", "Age of the oldest entry that the backup in the archive lacks, on the leader.", func(e *engine) int { return int(math.Ceil(e.backupAge().Seconds())) })
+	count("backup_age_seconds", "Age of the oldest entry that the backup in the archive lacks, on the leader.", func(e *engine) int { return int(math.Ceil(e.upkeep.Backup.Age().Seconds())) })
 	saves := with.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "saves_total", Help: "Proposals answered, by result.",
 	}, []string{"result"})

@@ -22,7 +22,7 @@ func (e *engine) prove(c *call, request []byte) ([]byte, error) {
 	}
 	c.throttled = lane{tenant: q.Tenant}
 	proofs, err := e.readsFor(c, q.Tenant).Prove(q)
-	if e.noteLoss(err); errors.Is(err, store.ErrTreeBehind) {
+	if e.upkeep.Scrubber.NoteLoss(err); errors.Is(err, store.ErrTreeBehind) {
 		err = fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
 	}
 	return rpc.EncodeProofs(proofs), err

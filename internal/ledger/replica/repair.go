@@ -55,7 +55,7 @@ func (d *damage) forget() {
 // failed stops the engine if a read of the log or the index failed.
 func (e *engine) failed(err error) error {
 	if _, ofPack := errors.AsType[*pack.Error](err); ofPack || err == nil || errors.Is(err, context.Canceled) || errors.Is(err, raft.ErrCompacted) {
-		e.noteLoss(err)
+		e.upkeep.Scrubber.NoteLoss(err)
 		return err
 	}
 	e.fail(fmt.Errorf("read the data folder: %w", err))
@@ -71,13 +71,17 @@ func (e *engine) repairing(read func() error) error {
 			return e.failed(err)
 		}
 		last = damaged.Index
-		e.damage.repairing.Lock()
-		err = e.repair(damaged)
-		e.damage.repairing.Unlock()
-		if err != nil {
+		if err := e.repairInTurn(damaged); err != nil {
 			return err
 		}
 	}
+}
+
+// repairInTurn waits for any repair that is under way.
+func (e *engine) repairInTurn(damaged store.DamagedError) error {
+	e.damage.repairing.Lock()
+	defer e.damage.repairing.Unlock()
+	return e.repair(damaged)
 }
 
 // repair replaces a damaged entry with a peer's copy. The caller holds e.damage.repairing.

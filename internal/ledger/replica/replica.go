@@ -294,18 +294,14 @@ func (r *Replica) member() entry.Member {
 			hangs = e.syncs.hangs()
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped
-		m.Packed, m.ArchiveProblem = e.store.Snapshot().Index, e.archiveProblem()
-		m.BackupUnfinished = m.Leads && e.backupUnfinished()
-		m.Purged, m.PartlyPurged, m.Purging = e.purgeProgress(m.Leads)
-		m.UnlistedFrom, m.PartlyListed = e.unlistedFrom()
+		m.Packed = e.store.Snapshot().Index
+		e.upkeep.Report(&m)
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
-		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.packProblem())
+		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.upkeep.Packer.Problem())
 		if m.Problem == "" && len(e.lacking()) > 0 {
 			m.Problem = errLacks.Error()
 		}
-		if record, _, err := e.store.ArchiveRecord(); err == nil && m.Problem == "" && e.behindBackup(record) {
-			m.Problem = errBehindBackup.Error()
-		}
+		m.Problem = cmp.Or(m.Problem, e.upkeep.Comparison.Problem())
 	})
 	if !m.Leads { // These are the ones that it could not commit with if it led.
 		m.Behind = r.peers.unheard()

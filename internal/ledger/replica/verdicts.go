@@ -9,13 +9,12 @@ import (
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/spare"
 	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/ledger/upkeep"
 	"regioncheck/internal/protocol/wire"
 )
 
 const (
 	maxWait = 5 * time.Minute
-	// headAgeMs is how stale the time in a head may be. An idle ledger writes nothing otherwise.
-	headAgeMs = 1000
 )
 
 // earlier returns a verdict that is known to exist. If it is packed, the client is left to look it up.
@@ -63,7 +62,7 @@ func (e *engine) find(c *call, request []byte) ([]byte, error) {
 
 func (e *engine) head(_ *call, tenant []byte) ([]byte, error) {
 	err := e.linearize()
-	if err == nil && e.clock.NowMs()-e.store.Applied().TimeMs > headAgeMs {
+	if err == nil && e.clock.NowMs()-e.store.Applied().TimeMs > upkeep.HeadAgeMs {
 		if _, err = e.propose(entry.KindSave, nil); errors.Is(err, errNoRoom) {
 			err = nil // the head is as true with an older time
 		}

@@ -1,4 +1,4 @@
-package replica
+package upkeep
 
 import (
 	"math"
@@ -16,17 +16,17 @@ const (
 )
 
 // overdue is how many packs' worth the log is beyond the size at which packing stops waiting for a peak to pass.
-func (e *engine) overdue() float64 {
-	if e.cfg.PackAtPeak {
-		return e.store.Backlog(1) - 1
+func (p *Packer) overdue() float64 {
+	if p.cfg.PackAtPeak {
+		return p.store.Backlog(1) - 1
 	}
-	return e.store.Backlog(peakWindows) - 1
+	return p.store.Backlog(peakWindows) - 1
 }
 
 // effort is the cores that packing may take. Saves notice it least when it is spread out, so it does little more than keep up.
-func (e *engine) effort() float64 {
-	cores := min(leastCores*math.Exp2(max(e.overdue(), 0)), mostCores)
-	if e.store.AwaitsTime(e.store.Applied().TimeMs) {
+func (p *Packer) effort() float64 {
+	cores := min(leastCores*math.Exp2(max(p.overdue(), 0)), mostCores)
+	if p.store.AwaitsTime(p.store.Applied().TimeMs) {
 		return max(cores, 1) // An erasure is waiting.
 	}
 	return cores

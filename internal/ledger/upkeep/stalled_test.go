@@ -1,6 +1,7 @@
-package replica
+package upkeep
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -14,28 +15,28 @@ import (
 
 func TestAPurgeThatWaitsForLongIsAProblem(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		e := &engine{Replica: &Replica{cfg: Config{Log: slog.New(slog.DiscardHandler)}}, ctx: t.Context()}
-		e.metrics = &metrics{chores: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "chores"}, []string{"chore"})}
-		purge := chore{engine: e, name: purgeChore}
+		failed := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "chores"}, []string{"chore"})
+		all := &chores{ctx: t.Context(), log: slog.New(slog.DiscardHandler), failed: failed}
+		purge := all.begin(purgeChore)
 		purge.done(store.ErrBehind)
 		time.Sleep(time.Minute)
 		purge.done(store.ErrBehind)
-		require.Empty(t, e.archiveFailures())
+		require.Empty(t, all.ofArchive())
 
 		time.Sleep(stalledAfter)
 		purge.done(store.ErrWatching)
-		require.Equal(t, []string{"cannot purge: " + store.ErrWatching.Error()}, e.archiveFailures())
+		require.Equal(t, []string{"cannot purge: " + store.ErrWatching.Error()}, all.ofArchive())
 
-		archiver := chore{engine: e, name: archiveChore}
+		archiver := all.begin(archiveChore)
 		archiver.done(store.ErrBehind)
-		purge.done(errFull)
+		purge.done(errors.New("the disk is full"))
 		time.Sleep(2 * stalledAfter)
 		archiver.done(store.ErrBehind)
 		purge.done(store.ErrBehind)
-		require.Empty(t, e.archiveFailures(), "neither a backlog nor an outage that has ended is a wait")
+		require.Empty(t, all.ofArchive(), "neither a backlog nor an outage that has ended is a wait")
 
 		purge.done(nil)
 		purge.done(store.ErrBehind)
-		require.Empty(t, e.archiveFailures())
+		require.Empty(t, all.ofArchive())
 	})
 }

@@ -1,4 +1,4 @@
-package replica
+package upkeep
 
 import (
 	"log/slog"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 )
@@ -16,9 +17,10 @@ func TestAClaimEndsEarlierRefusalsAndNoOtherFailure(t *testing.T) {
 	empty, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler), Failed: func(err error) { t.Error(err) }})
 	require.NoError(t, err)
 	defer empty.Close()
-	e := &engine{Replica: &Replica{cfg: Config{Archive: new(packtest.Archive)}}, store: empty}
-	e.packing.failures.Store(purgeChore, "cannot purge: "+store.TakeOver)
-	e.packing.failures.Store(indexChore, "cannot index: 503")
-	e.forgetRefusals()
-	assert.Equal(t, "cannot index: 503", e.archiveProblem())
+	following := Ledger{Status: func() consensus.Status { return consensus.Status{} }}
+	s := New(t.Context(), Config{Archive: new(packtest.Archive)}, empty, nil, following, Peers{}, Log{})
+	s.chores.failures.Store(purgeChore, "cannot purge: "+store.TakeOver)
+	s.chores.failures.Store(indexChore, "cannot index: 503")
+	s.chores.forgetRefusals()
+	assert.Equal(t, "cannot index: 503", s.archiveProblem())
 }

@@ -1,4 +1,4 @@
-package replica
+package upkeep
 
 import (
 	"context"
@@ -18,10 +18,7 @@ import (
 
 var lastListings = version.Since(version.V4, "purges that wait for late uploads")
 
-const (
-	lastListingChore = "look for late uploads"
-	lastListingPause = time.Second
-)
+const lastListingPause = time.Second
 
 var errBackupUnswept = fmt.Errorf("%w: the backup has not been listed without removed data since late uploads could land", store.ErrBehind)
 
@@ -32,9 +29,18 @@ var errBackupUnswept = fmt.Errorf("%w: the backup has not been listed without re
 //  2. It waits for as long as the archive may take to carry out a request.
 //  3. It lists the backup, the packs and the parts of what has been deleted once more, deletes what has come, and records that in the ledger.
 //
-// Only the record lasts: a new leader begins the waits again. One goroutine owns every field.
+// Only the record lasts: a new leader begins the waits again. run's goroutine owns the listings.
 type lastLister struct {
-	*engine
+	*host
+	purger *store.Purger
+	peers  Peers
+	purges *Purges
+	backup *Backup
+	listings
+}
+
+// listings is what a lastLister forgets when the term changes.
+type listings struct {
 	term uint64
 	// waits are in the order of their revisions.
 	waits []lateWait
@@ -62,27 +68,27 @@ type lateWait struct {
 	tombstones []pack.Tombstone
 }
 
-func (e *engine) lastListingLoop() {
-	lister, listing := lastLister{engine: e}, chore{engine: e, name: lastListingChore}
-	for pause := lastListingPause; sleep.For(e.ctx, pause) == nil; {
-		pause = max(lastListingPause, listing.done(lister.step(e.ctx)))
+func (l *lastLister) run() {
+	listing := l.chores.begin(lastListingChore)
+	for pause := lastListingPause; sleep.For(l.ctx, pause) == nil; {
+		pause = max(lastListingPause, listing.done(l.step(l.ctx)))
 	}
 }
 
 // unlistedFrom is a Member's UnlistedFrom and PartlyListed.
-func (e *engine) unlistedFrom() (uint64, entry.PartialPurge) {
-	record, _, err := e.store.ArchiveRecord()
-	hasArchive := e.cfg.Archive != nil || record.Used || err != nil
-	if !hasArchive || !lastListings.On(e.store.Applied().Version) {
+func (l *lastLister) unlistedFrom() (uint64, entry.PartialPurge) {
+	record, _, err := l.store.ArchiveRecord()
+	hasArchive := l.cfg.Archive != nil || record.Used || err != nil
+	if !hasArchive || !lastListings.On(l.store.Applied().Version) {
 		return 0, entry.PartialPurge{}
 	}
 	return record.LastListedRev + 1, record.PartlyListed
 }
 
 func (l *lastLister) step(ctx context.Context) error {
-	status := l.currentStatus()
+	status := l.ledger.Status()
 	if status.Term != l.term {
-		*l = lastLister{engine: l.engine, term: status.Term, tombstonesAt: time.Now().Add(pack.LandsWithin(l.cfg.Archive))}
+		l.listings = listings{term: status.Term, tombstonesAt: time.Now().Add(pack.LandsWithin(l.cfg.Archive))}
 	}
 	if !status.Leader || !lastListings.On(l.store.Applied().Version) {
 		return nil
@@ -121,7 +127,7 @@ func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
 		awaitedRev = max(awaitedRev, l.waits[len(l.waits)-1].rev)
 	}
 	tombstonesDue := len(l.waits) == 0 && time.Now().After(l.tombstonesAt)
-	purged, partly, _ := l.purgeProgress(true)
+	purged, partly, _ := l.purges.Progress(true)
 	ownRev := max(purged, partly.Rev)
 	if ownRev <= awaitedRev && !tombstonesDue {
 		return nil
@@ -132,7 +138,7 @@ func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
 	}
 	wait := lateWait{rev: rev}
 	if l.ships() {
-		writer := l.shipment.writer.Load()
+		writer := l.backup.writer.Load()
 		if writer == nil || writer.Purged() < rev {
 			return nil
 		}
@@ -160,7 +166,7 @@ func (l *lastLister) purgedByAll(ctx context.Context, rev uint64) (_ uint64, hea
 		if replica.Name == l.cfg.Identity.Name {
 			continue
 		}
-		link := l.peers.all()[replica.Name]
+		link := l.peers.Links()[replica.Name]
 		if link == nil {
 			return 0, false
 		}
@@ -182,7 +188,7 @@ func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uin
 		}
 		return nil
 	}
-	if writer := l.shipment.writer.Load(); l.ships() && (writer == nil || !writer.SweptSince(wait.ends, wait.base)) {
+	if writer := l.backup.writer.Load(); l.ships() && (writer == nil || !writer.SweptSince(wait.ends, wait.base)) {
 		return errBackupUnswept
 	}
 	if err := l.purger.DeleteLateParts(ctx, wait.tombstones); err != nil {

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"time"
+
+	"regioncheck/internal/ledger/consensus"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/ledger/upkeep"
+)
+
+// This file is all that package upkeep sees of the engine, and the requests that go straight to it.
+
+func (e *engine) asLedger() upkeep.Ledger {
+	return upkeep.Ledger{
+		Status: e.currentStatus, Linearize: e.linearize, Propose: e.propose, HandOver: e.handOverSeldom,
+		CheckSpace: func() error {
+			if e.full() {
+				return errFull
+			}
+			return nil
+		},
+	}
+}
+
+func (e *engine) newUpkeep() *upkeep.Service {
+	cfg := upkeep.Config{
+		Identity: e.cfg.Identity, Log: e.cfg.Log, Failures: e.metrics.chores, DamagedRows: e.metrics.damaged, Archive: e.cfg.Archive,
+		Tombstones: store.NoteKeeper{FS: e.cfg.CredentialsFS, Path: e.tombstonesPath(), Replica: e.cfg.Identity.Name},
+		Erases:     e.cfg.Erases, OnlyRevokes: e.cfg.OnlyRevokes, Revokes: e.cfg.Revokes, ScrubEvery: e.cfg.ScrubEvery, PackAtPeak: e.cfg.PackAtPeak,
+	}
+	if e.cfg.BackupKey != nil {
+		cfg.BackupKey = func() ([]byte, error) { return e.cfg.BackupKey(e.store.Scan) }
+	}
+	peers := upkeep.Peers{
+		Links: e.peers.all, Leader: e.measured.leader, LastHeir: e.measured.lastHeir, RestoredWithout: e.measured.restoredWithout,
+		ServedAt: func() time.Time { return *e.servedAt.Load() },
+	}
+	log := upkeep.Log{
+		Entries: e.readEntries, Failed: e.failed, Repair: e.repairInTurn, ForgetDamage: e.damage.forget,
+		// Raft may still read an entry until it has been told that it is applied.
+		Packable: func() (uint64, error) { return ask(e, func() uint64 { return e.reads.applied }) },
+		Install: func(offer *consensus.Offer, snap *store.Snapshot) (bool, error) {
+			return ask(e, func() bool { return e.node.Install(offer, snap) })
+		},
+	}
+	return upkeep.New(e.ctx, cfg, e.store, e.clock, e.asLedger(), peers, log)
+}
+
+func (r *Replica) tombstonesPath() string {
+	return r.cfg.CredentialsFS.PathJoin(r.cfg.Credentials, store.NoteFile)
+}
+
+func erasures(e *engine, _ *call, request []byte) ([]byte, error) {
+	return e.upkeep.Tombstones.Exchange(request)
+}
+
+func passedOn(e *engine, _ *call, request []byte) ([]byte, error) {
+	return e.upkeep.Tombstones.TakeFromCoordinator(request)
+}
+
+func awaitArchive(e *engine, c *call, _ []byte) ([]byte, error) {
+	return nil, e.upkeep.TombstoneCopy.Await(c.ctx)
+}
+
+func dropArchive(e *engine, _ *call, _ []byte) ([]byte, error) { return nil, e.upkeep.DropArchive() }
+
+// yieldEvery keeps replicas that all fail to write their lists from passing the lead round and round.
+const yieldEvery = 10 * time.Second
+
+// handOverSeldom hands the lead to another replica, which may be able to write its tombstone log or reach the archive.
+func (e *engine) handOverSeldom() {
+	e.post(func() {
+		if time.Since(e.yieldedAt) > yieldEvery && e.node.HandOver() {
+			e.yieldedAt = time.Now()
+		}
+	})
+}
+
+// restoredWithout names the leader of a later history that the named replica is no member of, if one is heard.
+func (m *measurements) restoredWithout(self string, own entry.History) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, b := range m.announcements {
+		if _, member := b.value.View.Replica(self); b.value.Leader && !member && b.value.View.History.Replaces(own) && time.Since(b.at) < rpc.Silence {
+			return name
+		}
+	}
+	return ""
+}
