@@ -116,54 +116,54 @@ type opening struct {
 	streams []*stream
 	// It gives up the slow ones at usual, or at last while the quorum depends on them.
 	usual, last Time
-	done        chan struct{} // nil once it has been closed
+	over        bool
+	waiter      *task // nil until it waits
 }
 
-// connect returns the network as one browser has it, once its connections to a challenge's verifiers are open or given up.
-func (n *Network) connect(b *Browser, challenge *api.Challenge) (*Network, error) {
-	members := make([]*member, len(challenge.Verifiers))
+// connect returns the network as one browser has it, once its connections to a challenge's verifiers are open or given
+// up. It runs in a task, and the fleet must have those verifiers.
+func (n *Network) connect(b *Browser, challenge *api.Challenge) *Network {
+	n.returning = n.returning || b.Returning
+	began, o, p := Now(), &opening{line: n.line}, n.prepared[b.Slip]
 	var due, expected, bound time.Duration
-	for i, target := range challenge.Verifiers {
-		to, err := n.fleet.member(target.ID)
-		if err != nil {
-			return nil, err
-		}
-		members[i], due = to, max(due, handshakeTrips*2*b.Path.oneWay(to))
+	for i := range challenge.Verifiers {
+		target := &challenge.Verifiers[i]
+		to := n.fleet.byID[target.ID]
+		due = max(due, handshakeTrips*2*b.Path.oneWay(to))
 		expected, bound = max(expected, time.Duration(target.ExpectMicros)*time.Microsecond), max(bound, time.Duration(target.BoundMicros)*time.Microsecond)
+		var s *stream
+		if p != nil && p.streams[to] != nil && p.streams[to].usable() {
+			s, p.streams[to].ahead = p.streams[to], true
+			delete(p.streams, to)
+		} else {
+			s = n.streamTo(b, i, to, target)
+		}
+		s.awaited, o.streams = o, append(o.streams, s)
 	}
-	began, patience, done := Now(), max(browserPatience, min(patientTrips*expected, 2*bound)), make(chan struct{})
-	o := &opening{line: n.line, usual: began + due + patience, last: began + due + quorumPatience*patience, done: done}
-	n.line.do(func() {
-		n.returning = n.returning || b.Returning
-		p := n.prepared[b.Slip]
-		for i, to := range members {
-			var s *stream
-			if p != nil && p.streams[to] != nil && p.streams[to].usable() {
-				s, p.streams[to].ahead = p.streams[to], true
-				delete(p.streams, to)
-			} else {
-				s = n.streamTo(b, i, to, &challenge.Verifiers[i])
-			}
-			s.awaited, o.streams = o, append(o.streams, s)
-		}
-		if p != nil {
-			p.deliver(0, nil, 0)
-		}
-		if o.look(); o.done != nil {
-			n.line.holdRelaxed(o.usual, o, 0, nil)
-		}
-	})
-	select {
-	case <-done:
-		return &Network{shared: n.shared, streams: o.streams, connecting: Now() - began}, nil
-	case <-n.line.stopped:
-		return nil, errClosed
+	if p != nil {
+		p.deliver(0, nil, 0)
 	}
+	patience := max(browserPatience, min(patientTrips*expected, 2*bound))
+	o.usual, o.last = began+due+patience, began+due+quorumPatience*patience
+	if o.look(); !o.over {
+		n.line.holdRelaxed(o.usual, o, timeToLook, nil)
+		o.waiter = n.line.task
+		o.waiter.wait()
+	}
+	return &Network{shared: n.shared, streams: o.streams, connecting: Now() - began}
 }
 
-func (o *opening) deliver(int, []byte, Time) {
-	if o.look(); o.done != nil {
-		o.line.holdRelaxed(o.last, o, 0, nil)
+// The tags of an opening's parcels.
+const (
+	timeToLook = iota
+	timeToGoOn
+)
+
+func (o *opening) deliver(tag int, _ []byte, _ Time) {
+	if tag == timeToGoOn {
+		o.waiter.resume()
+	} else if o.look(); !o.over {
+		o.line.holdRelaxed(o.last, o, timeToLook, nil)
 	}
 }
 
@@ -181,7 +181,7 @@ func (o *opening) look() {
 	if open < api.MinVerifiers && possible >= api.MinVerifiers {
 		giveUp = o.last
 	}
-	if o.done == nil || open < possible && Now() < giveUp {
+	if o.over || open < possible && Now() < giveUp {
 		return
 	}
 	for _, s := range o.streams {
@@ -189,8 +189,9 @@ func (o *opening) look() {
 			s.close()
 		}
 	}
-	close(o.done)
-	o.done = nil
+	if o.over = true; o.waiter != nil { // not at once, since a stream may be in the middle of its last step
+		o.line.holdRelaxed(Now(), o, timeToGoOn, nil)
+	}
 }
 
 // Unused counts the prepared verifiers that a challenge, which may be nil, does not call at first.

@@ -43,9 +43,12 @@ type Call struct {
 	timer Time // the earliest tick that the line holds
 	// slip is the most that the line has been late with the prover's packets. Ticks wait that much longer, or a line that
 	// fell behind would be sent repeats of everything and never recover.
-	slip  time.Duration
-	over  bool
-	ended chan struct{}
+	slip time.Duration
+	over bool
+	// ended tells Run that the call is over. It is nil until Run waits.
+	ended func()
+	// imitating says that the prover is taking a stand-in's packet.
+	imitating bool
 }
 
 // leg is the link to one verifier.
@@ -106,9 +109,18 @@ func (c *Call) Move(verifier int, position geo.Point) {
 // Run starts the prover and waits until it is done.
 func (c *Call) Run(ctx context.Context, prover Prover) error {
 	c.prover = prover
+	if t := c.line.task; t != nil { // Only a pool's lines have tasks, and they have no other callers.
+		if c.begin(); !c.over {
+			c.ended = t.resume
+			t.wait()
+		}
+		return nil
+	}
+	ended := make(chan struct{})
+	c.ended = func() { close(ended) }
 	c.line.do(c.begin)
 	select {
-	case <-c.ended:
+	case <-ended:
 		return nil
 	case <-c.line.stopped:
 		return errClosed
@@ -151,8 +163,9 @@ func (c *Call) end() {
 	if !c.over {
 		c.over = true
 		delete(c.network.calls, c.challenge)
-		c.closeStreams()
-		close(c.ended)
+		if c.closeStreams(); c.ended != nil {
+			c.ended()
+		}
 	}
 }
 
@@ -210,7 +223,7 @@ func (c *Call) deliver(tag int, data []byte, due Time) {
 	case atProver:
 		packet, arrived := data[:len(data)-8], Time(binary.NativeEndian.Uint64(data[len(data)-8:]))
 		l.noteDelivered(packet, arrived)
-		c.now = max(c.now, due)
+		c.now, c.imitating = max(c.now, due), l.to.Elsewhere
 		c.prover.Receive(c.now, verifier, packet)
 		c.settle()
 	case atTimer:

@@ -95,7 +95,8 @@ func (f *Fleet) watchCuts(watch func(index int, cut bool)) (stop func()) {
 	}
 }
 
-func (f *Fleet) countExchanges(challenge *api.Challenge) {
+// CountExchanges counts one for each of a challenge's verifiers.
+func (f *Fleet) CountExchanges(challenge *api.Challenge) {
 	for _, target := range challenge.Verifiers {
 		if m := f.byID[target.ID]; m != nil {
 			m.exchanges.Add(1)
@@ -103,7 +104,7 @@ func (f *Fleet) countExchanges(challenge *api.Challenge) {
 	}
 }
 
-// Exchanges counts the challenges that named a verifier and were given to a Pool. An unknown id has none.
+// Exchanges counts the challenges that named a verifier and were given to CountExchanges. An unknown id has none.
 func (f *Fleet) Exchanges(id string) uint64 {
 	if m := f.byID[id]; m != nil {
 		return m.exchanges.Load()

@@ -10,6 +10,19 @@ import (
 // forwarderName is the name by which a ForwarderProcess knows that it is one.
 const forwarderName = "regionlab-proxy"
 
+// reply answers an order.
+type reply[Result any] struct {
+	Result  Result
+	Failure string
+}
+
+func (r *reply[Result]) err() error {
+	if r.Failure == "" {
+		return nil
+	}
+	return errors.New(r.Failure)
+}
+
 // ServeForwarder returns at once, unless StartForwarder started this process. Then it runs a forwarder, calls obey on
 // that thread for each order, and exits when its parent closes it.
 func ServeForwarder[Order, Result any](obey func(*Forwarder, *Order) (Result, error)) {

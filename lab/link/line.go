@@ -24,6 +24,10 @@ const spinMargin = 40 * time.Microsecond
 // shortestSleep is about what a sleep costs the line, and whoever wakes it. A line that is alone spins instead.
 const shortestSleep = 60 * time.Microsecond
 
+// pollGap is how long a busy line works between looks at its sockets. Packets have the kernel's stamps, so it delays only
+// the answers of a prover within 2 km of its verifier.
+const pollGap = 20 * time.Microsecond
+
 // aloneSleep bounds the wait of a goroutine that becomes ready without the line's knowledge, such as the collector's.
 const aloneSleep = 10 * time.Millisecond
 
@@ -59,7 +63,10 @@ type line struct {
 
 	// The line's thread owns the rest.
 	punctual, relaxed parcels
+	last              parcels // those that wait until no other is due
 	spare             []*parcel
+	task              *task // the one that is running, or nil
+	idleTasks         []*task
 	sources           map[int32]source
 	inbox             *inbox
 	record            [maxPacket]byte // scratch space for streams
@@ -151,6 +158,9 @@ func (l *line) holdRelaxed(due Time, to receiver, tag int, data []byte) {
 	l.relaxed.push(due, l.wrap(to, tag, data))
 }
 
+// holdLast is hold for new work, which waits until the line has caught up with the old.
+func (l *line) holdLast(to receiver, tag int, data []byte) { l.last.push(0, l.wrap(to, tag, data)) }
+
 // wrap reuses parcels, so that a line in steady use allocates nothing and is never asked to help the collector.
 func (l *line) wrap(to receiver, tag int, data []byte) *parcel {
 	var p *parcel
@@ -171,13 +181,29 @@ func (l *line) run() {
 		switch {
 		case l.hasMail.Load():
 			l.runMail()
-		case l.relaxed.next() <= Now():
-			l.release(&l.relaxed)
+		case l.work():
 		case l.alone && l.lend():
 		case n == 0 && !l.spinning:
 			l.sleep()
 		}
 	}
+}
+
+// work delivers parcels until none is due or it is time to poll again, and reports whether there were any.
+func (l *line) work() (worked bool) {
+	for now, until := Now(), Now()+pollGap; now < until; now, worked = Now(), true {
+		switch {
+		case l.punctual.next() <= now:
+			l.release(&l.punctual)
+		case l.relaxed.next() <= now:
+			l.release(&l.relaxed)
+		case len(l.last.heap) > 0:
+			l.release(&l.last)
+		default:
+			return worked
+		}
+	}
+	return true
 }
 
 // poll lets each source that is ready receive once, and returns how many there were.

@@ -78,7 +78,7 @@ func (n *Network) Dial(path Path, challenge *api.Challenge) (*Call, error) {
 	}
 	c := &Call{
 		network: n, line: n.line, path: path, challenge: id,
-		legs: make([]leg, len(challenge.Verifiers)), timer: never, ended: make(chan struct{}),
+		legs: make([]leg, len(challenge.Verifiers)), timer: never,
 	}
 	// The challenge makes each of one prover's calls meet different jitter and loss.
 	c.random.Seed(path.Seed, hashName(challenge.ID))
@@ -99,7 +99,7 @@ func (n *Network) Measure(ctx context.Context, path Path, challenge *api.Challen
 	if err != nil {
 		return nil, nil, err
 	}
-	session, err := prover.NewSession(challenge, key, func(verifier int, packet []byte) {
+	session, err := prover.NewSession(challenge, &thrifty{call, key}, func(verifier int, packet []byte) {
 		call.SendAfter(path.Signing(), verifier, packet)
 	})
 	if err != nil {

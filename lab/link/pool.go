@@ -1,21 +1,20 @@
 package link
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"regioncheck/api"
 )
 
 // maxConnections keeps a pool that falls behind from running out of descriptors, which would look like verifiers failing.
@@ -32,77 +31,51 @@ type PoolConfig struct {
 	CPUs []int
 }
 
-// Pool runs networks in processes of their own, which are copies of this program, and gives them jobs. The program
-// must call Serve with the same types as it starts. A Pool is safe for concurrent use.
+// Pool runs networks in processes of their own, which are copies of this program, and gives them orders. The program
+// must call Serve as it starts. A Pool is safe for concurrent use.
 //
 // A line that shares a Go runtime with busy goroutines stops for their garbage collection. It is also preempted every
 // 10 ms, and a goroutine that is locked to its thread gets back only by way of a second thread, which the kernel may
 // keep waiting for milliseconds. Alone in a process, a line depends on no other thread.
-type Pool[Job, Result any] struct {
+type Pool struct {
 	fleet   *Fleet
 	rooms   rooms
-	workers []*worker[Job, Result]
+	workers []*worker
 	unwatch func()
 	// descriptors has room for maxConnections.
 	descriptors *semaphore.Weighted
+	guests      atomic.Int32 // how many other hosts it serves
 }
 
-// setup is the first message to a worker.
+// setup is the first message to a worker. Its reply is numbered 1.
 type setup struct {
 	Verifiers []Verifier
 	SourceIP  netip.Addr
 }
 
-// order is each later message.
-type order[Job, Result any] struct {
-	Number    uint64
-	Challenge *api.Challenge
-	Job       Job
-	Browser   *Browser // or nil, over UDP
-	// Prepare only has the browser connect to the challenge's verifiers, and gets no reply.
-	Prepare bool
-
-	replied chan *reply[Result]
-}
-
-// reply answers the order of the same number. The one for the setup is numbered 0.
-type reply[Result any] struct {
-	Number  uint64
-	Result  Result
-	Failure string
-}
-
-func (r *reply[Result]) err() error {
-	if r.Failure == "" {
-		return nil
-	}
-	return errors.New(r.Failure)
-}
-
-// Thousands of checks may wait for one worker, so they wait on channels. With Go 1.26, moving the stack of a goroutine
-// that waits for a mutex takes time in proportion to the number of other waiters.
-type worker[Job, Result any] struct {
+type worker struct {
 	*aloneProcess
-	cuts   *os.File // a pipe of their own, so that cuts never queue behind jobs
-	orders chan *order[Job, Result]
-	open   atomic.Int64
-	gone   chan struct{}
-
-	mu      sync.Mutex
-	waiting map[uint64]chan *reply[Result]
+	*Channel
+	cuts *os.File // a pipe of their own, so that cuts never queue behind orders
+	open atomic.Int64
+	gone chan struct{}
 }
 
 // StartPool starts the processes.
-func StartPool[Job, Result any](config PoolConfig) (*Pool[Job, Result], error) {
-	p := &Pool[Job, Result]{fleet: config.Fleet, rooms: rooms{rates: map[string]*decaying{}}, unwatch: func() {}, descriptors: semaphore.NewWeighted(maxConnections)}
+func StartPool(config PoolConfig) (*Pool, error) {
+	p := &Pool{fleet: config.Fleet, rooms: rooms{rates: map[string]*decaying{}}, unwatch: func() {}, descriptors: semaphore.NewWeighted(maxConnections)}
 	first := setup{SourceIP: config.SourceIP}
 	for _, m := range config.Fleet.members {
 		v := m.Verifier
 		v.Elsewhere = config.Only != nil && !slices.Contains(config.Only, v.ID)
 		first.Verifiers = append(first.Verifiers, v)
 	}
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(first); err != nil {
+		return nil, err
+	}
 	for _, cpu := range config.CPUs {
-		w, err := startWorker[Job, Result](cpu, first)
+		w, err := startWorker(&config, cpu, encoded.Bytes())
 		if err != nil {
 			p.Close()
 			return nil, fmt.Errorf("link: start a line's process: %w", err)
@@ -117,81 +90,95 @@ func StartPool[Job, Result any](config PoolConfig) (*Pool[Job, Result], error) {
 	return p, nil
 }
 
-func startWorker[Job, Result any](cpu int, first setup) (*worker[Job, Result], error) {
+func startWorker(config *PoolConfig, cpu int, setup []byte) (*worker, error) {
 	theirs, cuts, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	process, err := startAlone(workerName, cpu, []string{"GOGC=off", "GOMEMLIMIT=" + workerMemory}, theirs)
+	process, err := startAlone(workerName, cpu, []string{"GOGC=100", "GODEBUG=asyncpreemptoff=1,gcshrinkstackoff=1"}, theirs)
 	if err != nil {
 		return nil, errors.Join(err, cuts.Close())
 	}
-	ready := make(chan *reply[Result], 1)
-	w := &worker[Job, Result]{
-		aloneProcess: process, cuts: cuts,
-		orders: make(chan *order[Job, Result], 256), gone: make(chan struct{}),
-		waiting: map[uint64]chan *reply[Result]{0: ready},
-	}
-	go w.listen(gob.NewDecoder(process.stdout))
-	go w.write(first)
-	if _, err := w.await(context.Background(), ready); err != nil {
+	w := &worker{aloneProcess: process, Channel: NewChannel(process.stdin, 0, config.Fleet, config.Only), cuts: cuts, gone: make(chan struct{})}
+	ready := make(chan error, 1)
+	w.send(setup, func(_ []byte, err error) { ready <- err })
+	go func() {
+		defer close(w.gone)
+		w.Listen(process.stdout)
+		_ = w.stdin.Close()
+		_ = w.process.Wait()
+		w.End(fmt.Errorf("%w: its process ended with %v", errClosed, w.process.ProcessState))
+	}()
+	if err := <-ready; err != nil {
 		w.close()
 		return nil, err
 	}
 	return w, nil
 }
 
-// Do gives a challenge to the line with the fewest, and waits for the result.
-func (p *Pool[Job, Result]) Do(ctx context.Context, challenge *api.Challenge, job Job) (Result, error) {
-	return p.DoOver(ctx, nil, challenge, job)
+// Give passes an order to the line that has the fewest. It never waits, and does not keep the order.
+func (p *Pool) Give(o *Order, replied Replied) {
+	o.GivenNs = time.Now().UnixNano()
+	if o.Browser == nil || o.Prepare {
+		p.give(o, replied)
+		return
+	}
+	o.Browser.Kept = p.rooms.visit(Now(), o.Challenge.Verifiers)
+	connections := int64(len(o.Challenge.Verifiers))
+	release := func(result []byte, err error) {
+		p.descriptors.Release(connections)
+		replied(result, err)
+	}
+	if p.descriptors.TryAcquire(connections) {
+		p.give(o, release)
+		return
+	}
+	queued := o.clone()
+	go func() {
+		_ = p.descriptors.Acquire(context.Background(), connections) // Every order ahead gets a reply, even from a closed pool.
+		p.give(queued, release)
+	}()
 }
 
-// DoOver is Do for a browser, which first opens its connections, or over UDP if that is nil.
-func (p *Pool[Job, Result]) DoOver(ctx context.Context, browser *Browser, challenge *api.Challenge, job Job) (none Result, _ error) {
-	if browser != nil {
-		connections := int64(len(challenge.Verifiers))
-		if err := p.descriptors.Acquire(ctx, connections); err != nil {
-			return none, err
-		}
-		defer p.descriptors.Release(connections)
-		browser.Kept = p.rooms.visit(Now(), challenge.Verifiers)
-	}
-	p.fleet.countExchanges(challenge)
-	w := p.workerFor(browser)
+func (p *Pool) give(o *Order, replied Replied) {
+	w := p.workerFor(o.Browser)
 	w.open.Add(1)
-	defer w.open.Add(-1)
-	o := &order[Job, Result]{Challenge: challenge, Job: job, Browser: browser, replied: make(chan *reply[Result], 1)}
-	w.give(o)
-	return w.await(ctx, o.replied)
+	w.Give(o, func(result []byte, err error) {
+		w.open.Add(-1)
+		replied(result, err)
+	})
 }
 
-// Prepare has a browser connect to some verifiers, for a later job with the same Slip. It shakes hands with each.
-func (p *Pool[Job, Result]) Prepare(browser *Browser, verifiers []api.Likely) {
-	likely := new(api.Challenge)
-	for _, v := range verifiers {
-		likely.Verifiers = append(likely.Verifiers, api.Target{ID: v.ID, WebSocket: v.WebSocket})
-	}
-	p.workerFor(browser).give(&order[Job, Result]{Challenge: likely, Browser: browser, Prepare: true})
-}
-
-// workerFor returns the one that has the browser's prepared connections, or else the one with the fewest jobs.
-func (p *Pool[Job, Result]) workerFor(browser *Browser) *worker[Job, Result] {
+// workerFor returns the one that has the browser's prepared connections, or else the one with the fewest orders.
+func (p *Pool) workerFor(browser *Browser) *worker {
 	if browser != nil && browser.Slip != 0 {
 		return p.workers[browser.Slip%uint64(len(p.workers))]
 	}
-	return slices.MinFunc(p.workers, func(a, b *worker[Job, Result]) int { return cmp.Compare(a.open.Load(), b.open.Load()) })
+	return slices.MinFunc(p.workers, func(a, b *worker) int { return cmp.Compare(a.open.Load(), b.open.Load()) })
 }
 
-func (w *worker[Job, Result]) give(o *order[Job, Result]) {
-	select {
-	case w.orders <- o:
-	case <-w.gone:
-	}
+// ServeHost takes the orders of another host's Channel, which has the same fleet, until the connection ends.
+func (p *Pool) ServeHost(conn io.ReadWriter, originNs func() int64) error {
+	p.guests.Add(1)
+	defer p.guests.Add(-1)
+	out := newOutbox(conn, func() time.Duration { return Gap(int(p.guests.Load())) })
+	defer out.close()
+	var o Order
+	return readFrames(conn, func(number uint64, body []byte) error {
+		if err := o.read(body, p.fleet); err != nil {
+			return err
+		}
+		o.OriginNs = originNs()
+		p.Give(&o, func(result []byte, err error) {
+			out.put(number, func(b []byte) []byte { return appendReply(b, result, err) })
+		})
+		return nil
+	})
 }
 
 // PIDs returns the ids of the processes.
-func (p *Pool[Job, Result]) PIDs() []int {
+func (p *Pool) PIDs() []int {
 	var pids []int
 	for _, w := range p.workers {
 		pids = append(pids, w.process.Process.Pid)
@@ -199,62 +186,15 @@ func (p *Pool[Job, Result]) PIDs() []int {
 	return pids
 }
 
-// Close ends the processes. Jobs that are running end with an error.
-func (p *Pool[Job, Result]) Close() {
+// Close ends the processes. Orders that are open get an error.
+func (p *Pool) Close() {
 	p.unwatch()
 	for _, w := range p.workers {
 		w.close()
 	}
 }
 
-// write passes on orders, many in one write if they queue. A failure ends the process, and await then says so.
-func (w *worker[Job, Result]) write(first setup) {
-	defer w.stdin.Close()
-	buffer := bufio.NewWriterSize(w.stdin, 32<<10)
-	encoder := gob.NewEncoder(buffer)
-	err := encoder.Encode(first)
-	for number := uint64(1); err == nil; number++ {
-		if len(w.orders) == 0 && buffer.Flush() != nil {
-			return
-		}
-		select {
-		case o := <-w.orders:
-			if o.Number = number; !o.Prepare {
-				w.mu.Lock()
-				w.waiting[number] = o.replied
-				w.mu.Unlock()
-			}
-			err = encoder.Encode(o)
-		case <-w.gone:
-			return
-		}
-	}
-}
-
-func (w *worker[Job, Result]) await(ctx context.Context, replied chan *reply[Result]) (none Result, err error) {
-	select {
-	case r := <-replied:
-		return r.Result, r.err()
-	case <-w.gone:
-		return none, fmt.Errorf("%w: its process ended with %v", errClosed, w.process.ProcessState)
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
-}
-
-func (w *worker[Job, Result]) listen(replies *gob.Decoder) {
-	defer close(w.gone)
-	for r := new(reply[Result]); replies.Decode(r) == nil; r = new(reply[Result]) {
-		w.mu.Lock()
-		w.waiting[r.Number] <- r
-		delete(w.waiting, r.Number)
-		w.mu.Unlock()
-	}
-	_ = w.stdin.Close()
-	_ = w.process.Wait() // await reports how it ended
-}
-
-func (w *worker[Job, Result]) close() {
+func (w *worker) close() {
 	_ = w.stdin.Close()
 	<-w.gone
 	_ = w.cuts.Close()

@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -33,11 +34,13 @@ type result struct {
 }
 
 func TestMain(m *testing.M) {
-	link.Serve(func(network *link.Network, challenge *api.Challenge, j job) (r result, err error) {
-		r.Echo, r.PID = j.Echo, os.Getpid()
+	link.Serve(func(network *link.Network, o *link.Order, _ []byte) (_ []byte, err error) {
+		var j job
+		err = json.Unmarshal(o.Job, &j)
+		r := result{Echo: j.Echo, PID: os.Getpid()}
 		switch {
 		case j.Measure:
-			r.Reports, _, err = network.Measure(context.Background(), link.Path{Map: world.BestMap(), Position: denver}, challenge, signer)
+			r.Reports, _, err = network.Measure(context.Background(), link.Path{Map: world.BestMap(), Position: denver}, &o.Challenge, signer)
 		case j.Collect:
 			runtime.GC()
 		case j.Hang:
@@ -45,18 +48,32 @@ func TestMain(m *testing.M) {
 		case j.Failure != "":
 			err = errors.New(j.Failure)
 		}
-		return r, err
+		encoded, _ := json.Marshal(r)
+		return encoded, err
 	})
 	m.Run()
 }
 
-func startPool(t *testing.T, config link.PoolConfig) *link.Pool[job, result] {
+func startPool(t *testing.T, config link.PoolConfig) *link.Pool {
 	t.Helper()
 	config.CPUs = []int{link.AnyCPU, link.AnyCPU}
-	pool, err := link.StartPool[job, result](config)
+	pool, err := link.StartPool(config)
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	return pool
+}
+
+func do(pool *link.Pool, challenge *api.Challenge, j job) (r result, _ error) {
+	encoded, _ := json.Marshal(j)
+	done := make(chan error, 1)
+	pool.Give(&link.Order{Challenge: *challenge, Job: encoded}, func(result []byte, err error) {
+		if err == nil {
+			err = json.Unmarshal(result, &r)
+		}
+		done <- err
+	})
+	err := <-done
+	return r, err
 }
 
 func TestPoolGivesEachJobItsOwnResult(t *testing.T) {
@@ -67,32 +84,32 @@ func TestPoolGivesEachJobItsOwnResult(t *testing.T) {
 		jobs.Go(func() {
 			// The longest are more than a pipe holds.
 			echo := strings.Repeat(fmt.Sprint(i), 1+i%50/49*30_000)
-			r, err := pool.Do(t.Context(), &api.Challenge{ID: "c"}, job{Echo: echo, Collect: i%100 == 0})
+			r, err := do(pool, &api.Challenge{ID: "c"}, job{Echo: echo, Collect: i%100 == 0})
 			assert.NoError(t, err)
 			assert.True(t, r.Echo == echo, "job %d", i)
 			assert.Contains(t, pool.PIDs(), r.PID)
 		})
 	}
 	jobs.Wait()
-	_, err := pool.Do(t.Context(), &api.Challenge{ID: "c"}, job{Failure: "no luck"})
+	_, err := do(pool, &api.Challenge{ID: "c"}, job{Failure: "no luck"})
 	assert.EqualError(t, err, "no luck")
+	_, err = do(pool, &api.Challenge{Verifiers: []api.Target{{ID: "stranger"}}}, job{})
+	assert.ErrorContains(t, err, "not known")
 }
 
-func TestPoolFollowsCutsAndCountsExchanges(t *testing.T) {
+func TestPoolFollowsCuts(t *testing.T) {
 	t.Parallel()
 	cluster := linktest.Start(t)
 	cluster.Fleet.SetCut("slc-1", true)
 	source := netip.MustParseAddr("127.0.9.99")
 	pool := startPool(t, link.PoolConfig{Fleet: cluster.Fleet, SourceIP: source})
-	calls := 0
 	for _, want := range []int{4, 5} {
 		var challenge *api.Challenge
 		var r result
 		var err error
 		cluster.Undisturbed(func() {
-			calls++
 			challenge = cluster.Challenge(ask)
-			r, err = pool.Do(t.Context(), challenge, job{Measure: true})
+			r, err = do(pool, challenge, job{Measure: true})
 		})
 		require.NoError(t, err)
 		assert.Len(t, r.Reports, want)
@@ -101,7 +118,6 @@ func TestPoolFollowsCutsAndCountsExchanges(t *testing.T) {
 		}
 		cluster.Fleet.SetCut("slc-1", false)
 	}
-	assert.EqualValues(t, calls, cluster.Fleet.Exchanges("den-1"))
 }
 
 func TestPoolReportsALineThatDiesOrCannotStart(t *testing.T) {
@@ -110,9 +126,9 @@ func TestPoolReportsALineThatDiesOrCannotStart(t *testing.T) {
 	for _, pid := range pool.PIDs() {
 		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	}
-	_, err := pool.Do(t.Context(), &api.Challenge{ID: "c"}, job{Hang: true})
+	_, err := do(pool, &api.Challenge{ID: "c"}, job{Hang: true})
 	require.ErrorContains(t, err, "killed")
 
-	_, err = link.StartPool[job, result](link.PoolConfig{Fleet: link.NewFleet(nil), CPUs: []int{link.AnyCPU}, SourceIP: netip.IPv6Loopback()})
+	_, err = link.StartPool(link.PoolConfig{Fleet: link.NewFleet(nil), CPUs: []int{link.AnyCPU}, SourceIP: netip.IPv6Loopback()})
 	require.ErrorContains(t, err, "not an IPv4 address")
 }

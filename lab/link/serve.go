@@ -1,78 +1,139 @@
 package link
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
-	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"regioncheck/api"
 )
 
 const (
 	// workerName is the name by which a Pool's process knows that it is one.
 	workerName = "regionlab-line"
-	// workerMemory is how much a worker allocates before it collects. Little of it is live, so that takes about a
-	// millisecond, a few times a minute.
-	workerMemory = "256MiB"
+	// workerBallast is about how much a worker allocates before it collects. It is never touched.
+	workerBallast = 96 << 20
 	// A worker hears of cuts on cutsFile.
 	cutsFile = 3
+	// replyGap is the least time between two writes to the pool, each of which wakes it.
+	replyGap = 500 * time.Microsecond
 )
 
-// Serve returns at once, unless a Pool started this process. Then it does the pool's jobs, each in a goroutine that
-// shares the line's thread and so must never compute for long, and it exits when the pool closes.
-func Serve[Job, Result any](do func(*Network, *api.Challenge, Job) (Result, error)) {
-	serveAlone(workerName, func(l *line, orders *gob.Decoder) error { return serve(l, orders, do) })
-}
+// Job does an order's job, and appends its result. It shares the line's thread, so it must never compute for long, nor
+// wait for anything but a Call. It must not keep the order.
+type Job func(network *Network, order *Order, result []byte) ([]byte, error)
 
-func serve[Job, Result any](l *line, orders *gob.Decoder, do func(*Network, *api.Challenge, Job) (Result, error)) error {
-	go l.run()
-
-	replies := gob.NewEncoder(output{})
-	var replying sync.Mutex
-	answer := func(number uint64, result Result, err error) {
-		r := reply[Result]{Number: number, Result: result}
-		if err != nil {
-			r.Failure = err.Error()
-		}
-		replying.Lock()
-		defer replying.Unlock()
-		_ = replies.Encode(&r) // the pool has gone, and the input is about to end
-	}
-
-	var first setup
-	if err := orders.Decode(&first); err != nil {
-		return err
-	}
-	n := newNetwork(NewFleet(first.Verifiers), l)
-	answer(0, *new(Result), l.call(func() error {
-		return errors.Join(n.listen(first.SourceIP), l.watch(cutsFile, cutReader{n}))
-	}))
-	for {
-		o := new(order[Job, Result])
-		if err := orders.Decode(o); err != nil {
+// Serve returns at once, unless a Pool started this process. Then it does the pool's jobs, and exits when the pool closes.
+func Serve(job Job) {
+	serveAlone(workerName, func(l *line, _ *gob.Decoder) error {
+		defer runtime.KeepAlive(make([]byte, workerBallast))
+		s := &server{line: l, job: job, unread: make([]byte, 0, 64<<10)}
+		s.run = s.carryOut
+		l.sources[int32(unix.Stdin)] = s
+		if err := unix.SetNonblock(unix.Stdout, true); err != nil {
 			return err
 		}
-		if o.Prepare {
-			l.do(func() { n.prepare(o.Browser, o.Challenge.Verifiers) })
-			continue
+		l.run()
+		return s.ended
+	})
+}
+
+// server is a worker's end of its pool's Channel. The line's thread owns it.
+type server struct {
+	line    *line
+	network *Network // nil until the setup has come
+	job     Job
+	run     func(*task)
+	ended   error
+
+	unread, unwritten []byte
+	wrote             Time
+}
+
+// The tags of a server's parcels.
+const (
+	anOrder = iota
+	timeToWrite
+)
+
+// receive queues the orders that have come.
+func (s *server) receive() {
+	s.unread = slices.Grow(s.unread, 4<<10)
+	n, err := transfer(unix.SYS_READ, unix.Stdin, s.unread[len(s.unread):cap(s.unread)])
+	if n == 0 && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
+		s.ended, s.line.stopping = errors.Join(io.EOF, err), true
+	}
+	rest := s.unread[:len(s.unread)+n]
+	for size := frameSize(rest); size > 0; size = frameSize(rest) {
+		s.line.holdLast(s, anOrder, rest[:size])
+		s.line.releasePunctual()
+		rest = rest[size:]
+	}
+	s.unread = append(s.unread[:0], rest...)
+}
+
+func (s *server) close() {}
+
+func (s *server) deliver(tag int, frame []byte, _ Time) {
+	switch {
+	case tag == timeToWrite:
+		s.write()
+	case s.network == nil:
+		number, body := openFrame(frame)
+		s.reply(number, nil, s.setUp(body))
+	default:
+		t := s.line.idleTask(s.run)
+		t.frame = append(t.frame[:0], frame...)
+		t.resume()
+	}
+}
+
+func (s *server) setUp(body []byte) error {
+	var first setup
+	if err := gob.NewDecoder(bytes.NewReader(body)).Decode(&first); err != nil {
+		return err
+	}
+	s.network = newNetwork(NewFleet(first.Verifiers), s.line)
+	return errors.Join(s.network.listen(first.SourceIP), s.line.watch(cutsFile, cutReader{s.network}))
+}
+
+// carryOut does the order that a task holds.
+func (s *server) carryOut(t *task) {
+	number, body := openFrame(t.frame)
+	o, network := &t.order, s.network
+	err := o.read(body, network.fleet)
+	t.result = t.result[:0]
+	switch {
+	case err != nil:
+	case o.Prepare:
+		network.prepare(o.Browser, o.Challenge.Verifiers)
+	default:
+		if o.Browser != nil {
+			network = network.connect(o.Browser, &o.Challenge)
 		}
-		go func() {
-			var result Result
-			network, err := n, error(nil)
-			if o.Browser != nil {
-				network, err = n.connect(o.Browser, o.Challenge)
-			}
-			if err == nil {
-				result, err = do(network, o.Challenge, o.Job)
-			}
-			answer(o.Number, result, err)
-		}()
+		t.result, err = s.job(network, o, t.result)
+	}
+	s.reply(number, t.result, err)
+}
+
+func (s *server) reply(number uint64, result []byte, err error) {
+	if len(s.unwritten) == 0 {
+		s.line.holdRelaxed(s.wrote+replyGap, s, timeToWrite, nil)
+	}
+	s.unwritten = appendFrame(s.unwritten, number, func(b []byte) []byte { return appendReply(b, result, err) })
+}
+
+// write keeps what the pipe has no room for. A pool that waits for a core must not hold up the line.
+func (s *server) write() {
+	n, _ := transfer(unix.SYS_WRITE, unix.Stdout, s.unwritten) // If the pool has gone, the input is about to end.
+	if s.wrote, s.unwritten = Now(), append(s.unwritten[:0], s.unwritten[n:]...); len(s.unwritten) > 0 {
+		s.line.holdRelaxed(s.wrote+replyGap, s, timeToWrite, nil)
 	}
 }
 
@@ -127,7 +188,7 @@ func (in *input) Read(b []byte) (int, error) {
 	}
 }
 
-// output writes standard output. It holds up the line if the pool stops reading, which the line's record then shows.
+// output writes standard output.
 type output struct{}
 
 func (output) Write(b []byte) (written int, err error) {

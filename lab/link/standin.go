@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/prover"
 )
 
 // FallsShort reports whether a verifier's round trip would typically be longer than its target needs.
@@ -31,4 +33,17 @@ func (c *Call) standIn(verifier int, packet []byte) {
 	}
 	var buffer [wire.MaxReport + wire.HeaderSize + 8]byte
 	c.line.holdRelaxed(c.now+trip, c, verifier*stops+atProver, binary.NativeEndian.AppendUint64(reply.Append(buffer[:0]), 0))
+}
+
+// thrifty signs nothing for a stand-in, which would not look.
+type thrifty struct {
+	call *Call
+	key  prover.Signer
+}
+
+func (t *thrifty) Sign(message []byte) (signature [sig.Size]byte) {
+	if t.call.imitating {
+		return signature
+	}
+	return t.key.Sign(message)
 }

@@ -59,7 +59,7 @@ func (m *Machine) Measure(ctx context.Context, challenge *api.Challenge) ([][]by
 	if m.away > 0 {
 		m.job.Reads = m.reads()
 	}
-	result, err := m.generator.lines.Do(ctx, challenge, m.job)
+	result, err := m.generator.lines.play(ctx, challenge, m.job)
 	if err != nil {
 		return nil, err
 	}

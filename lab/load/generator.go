@@ -120,7 +120,7 @@ func New(config Config) (*Generator, error) {
 		return nil, err
 	}
 	if len(config.Stations.Of) > 0 {
-		g.stations = config.Stations.connect(g.config.Slow)
+		g.stations = config.Stations.connect(config.Fleet, g.config.Slow)
 	}
 	return g, nil
 }

@@ -3,10 +3,12 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
 	"regioncheck/lab/load/cheat"
@@ -48,15 +50,25 @@ func (j job) browser() *link.Browser {
 	return &link.Browser{Path: j.path(), Slip: j.Slip, Returning: j.Returning}
 }
 
+// altersReports says that it needs its token, and all its reports in one place.
+func (j job) altersReports() bool { return j.Cheater != nil && j.Cheater.AltersReports() }
+
+// order is the job as a line gets it.
+func (j job) order(challenge *api.Challenge) *link.Order {
+	o := &link.Order{Challenge: *challenge, Browser: j.browser(), OriginNs: j.OriginNs, Job: j.appendTo(make([]byte, 0, 160))}
+	if !j.altersReports() {
+		o.Challenge.Token = ""
+	}
+	return o
+}
+
 // measured is what a job earned.
 type measured struct {
-	Submissions       []api.Submission
-	Links             []history.Link
-	Copies            []geo.Point
-	BeganMs, FlightMs float64
-	QueuedMs          float64 // set by play
-	// VerifierMs and ProverMs are those of history.Check.
-	VerifierMs, ProverMs float64
+	Submissions []api.Submission
+	Links       []history.Link
+	Copies      []geo.Point
+	// These are those of history.Check.
+	FlightMs, QueuedMs, VerifierMs, ProverMs float64
 	// Took is the prover's time, and Crossed what the way to its line or station and back added to that.
 	Took, Crossed time.Duration
 	// unheard has the verifiers of stations that were visited and gave no reply. They may have measured all the same.
@@ -64,9 +76,12 @@ type measured struct {
 }
 
 // measure runs in a line's process.
-func measure(network *link.Network, challenge *api.Challenge, j job) (m measured, err error) {
-	ctx, key := context.Background(), j.Key.Signer() // every session ends by itself
-	origin := link.FromWall(time.Unix(0, j.OriginNs))
+func measure(network *link.Network, order *link.Order, result []byte) ([]byte, error) {
+	j, err := readJob(order.Job)
+	if err != nil {
+		return nil, err
+	}
+	ctx, challenge, key := context.Background(), &order.Challenge, j.Key.Signer() // every session ends by itself
 	began := link.Now() - network.Connecting()
 	var attempt cheat.Attempt
 	switch {
@@ -80,12 +95,20 @@ func measure(network *link.Network, challenge *api.Challenge, j job) (m measured
 		attempt.Submissions[0].Reports, attempt.Call, err = network.Measure(ctx, *j.Path, challenge, key)
 	}
 	if err != nil {
-		return m, err
+		return nil, err
 	}
+	first := &attempt.Submissions[0]
+	first.Reports = slices.DeleteFunc(first.Reports, func(b []byte) bool {
+		r, _ := wire.ParseReport(b) // the session has accepted it
+		v := network.Fleet().Find(r.Verifier)
+		return v != nil && v.Elsewhere
+	})
 	var line history.Check
-	attempt.Call.Record(&line, origin)
-	return measured{
-		Submissions: attempt.Submissions, Links: line.Links, Copies: attempt.Copies, BeganMs: link.Millis(began - origin),
-		FlightMs: line.FlightMs, VerifierMs: line.VerifierMs, ProverMs: line.ProverMs, Took: attempt.Call.Ended() - began,
-	}, nil
+	attempt.Call.Record(&line, link.FromWall(time.Unix(0, order.OriginNs)))
+	m := measured{
+		Submissions: attempt.Submissions, Links: line.Links, Copies: attempt.Copies, Took: attempt.Call.Ended() - began,
+		FlightMs: line.FlightMs, VerifierMs: line.VerifierMs, ProverMs: line.ProverMs,
+		QueuedMs: link.Millis(max(0, began-link.FromWall(time.Unix(0, order.GivenNs)))),
+	}
+	return m.appendTo(result, network.Fleet()), nil
 }

@@ -14,6 +14,7 @@ import (
 // the visits to stations, are made before a session starts. So spares that turn out to be wanted there get a second
 // session once the first has ended, which is later than a real prover would call them.
 func (g *Generator) measure(ctx context.Context, challenge *api.Challenge, j job) (measured, error) {
+	g.config.Fleet.CountExchanges(challenge)
 	if j.Cheater != nil { // It has nothing to lose by calling all.
 		return g.reach(ctx, only(challenge, func(api.Target) bool { return true }), j, true)
 	}
@@ -52,7 +53,7 @@ func (g *Generator) reach(ctx context.Context, challenge *api.Challenge, j job, 
 }
 
 func (g *Generator) usesStations(j job) bool {
-	return g.stations != nil && (j.Cheater == nil || !j.Cheater.AltersReports())
+	return g.stations != nil && !j.altersReports()
 }
 
 // only returns a challenge with some of its targets, of which none is then a spare.

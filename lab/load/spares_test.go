@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -56,12 +55,12 @@ func TestALateStationsSparesGiveNoReportWithoutItsProbes(t *testing.T) {
 	late := &behind{Conn: conn}
 	late.released, late.release = context.WithCancel(t.Context())
 	config.Dial = func(context.Context, string) (net.Conn, error) { return late, nil }
-	g.stations = config.connect(1)
-	g.stations.patience = time.Second
+	g.stations = config.connect(cluster.Fleet, 0.5)
 
 	m, err := g.measure(t.Context(), challenge, job{Path: new(g.path(denver.Position)), Key: key})
 	require.NoError(t, err)
 	assert.Positive(t, late.visits.Load())
+	assert.EqualValues(t, 1, cluster.Fleet.Exchanges(challenge.Verifiers[0].ID))
 	for _, encoded := range m.Submissions[0].Reports {
 		r, err := wire.ParseReport(encoded)
 		require.NoError(t, err)

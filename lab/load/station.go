@@ -4,16 +4,11 @@ package load
 // of their exchanges, and only challenges and reports cross the real link.
 
 import (
-	"context"
 	"net"
 	"net/netip"
-	"net/rpc"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"regioncheck/api"
-	"regioncheck/internal/protocol/wire"
 	"regioncheck/lab/link"
 )
 
@@ -23,25 +18,9 @@ var stationAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 // Station plays, for generators on other hosts, the exchanges with this host's verifiers.
 type Station struct {
 	lines    *lines
-	here     []string
 	listener net.Listener
 	originNs atomic.Int64
 }
-
-// Visit is one prover's call on a station.
-type Visit struct {
-	Challenge *api.Challenge
-	Job       job
-}
-
-// Preparing is a browser's call ahead of its visit.
-type Preparing struct {
-	Verifiers []api.Likely
-	Job       job
-}
-
-// Visited is what it earned there.
-type Visited struct{ Measured measured }
 
 // ServeStation serves the listener until Close. The lines run on those cores, or else one runs anywhere.
 func ServeStation(listener net.Listener, fleet *link.Fleet, here []string, cpus []int) (*Station, error) {
@@ -49,11 +28,13 @@ func ServeStation(listener net.Listener, fleet *link.Fleet, here []string, cpus 
 	if err != nil {
 		return nil, err
 	}
-	s, server := &Station{lines: lines, here: here, listener: listener}, rpc.NewServer()
-	_ = server.Register(s) // fails only if Measure has the wrong form
+	s := &Station{lines: lines, listener: listener}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go server.ServeConn(joinWrites(conn))
+			go func() {
+				defer conn.Close()
+				_ = lines.ServeHost(conn, s.originNs.Load) // The generator connects again.
+			}()
 		}
 	}()
 	return s, nil
@@ -61,26 +42,6 @@ func ServeStation(listener net.Listener, fleet *link.Fleet, here []string, cpus 
 
 // Begin says what the history's times count from, on this host's clock.
 func (s *Station) Begin(origin time.Time) { s.originNs.Store(origin.UnixNano()) }
-
-// Measure is called by generators.
-func (s *Station) Measure(v Visit, out *Visited) (err error) {
-	v.Job.OriginNs = s.originNs.Load()
-	if out.Measured, err = s.lines.play(context.Background(), v.Challenge, v.Job); err != nil {
-		return err
-	}
-	reports := &out.Measured.Submissions[0].Reports
-	*reports = slices.DeleteFunc(*reports, func(b []byte) bool {
-		r, _ := wire.ParseReport(b) // the session has accepted it
-		return !slices.Contains(s.here, r.Verifier)
-	})
-	return nil
-}
-
-// Prepare is called by generators.
-func (s *Station) Prepare(p Preparing, _ *bool) error {
-	s.lines.prepare(p.Job, p.Verifiers)
-	return nil
-}
 
 // LinkPIDs returns the ids of its lines' processes.
 func (s *Station) LinkPIDs() []int { return s.lines.PIDs() }

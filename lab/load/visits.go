@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/rpc"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/link"
 )
 
 const (
@@ -30,29 +31,49 @@ type Stations struct {
 
 // stations is a generator's connections to them.
 type stations struct {
+	Stations
+	fleet    *link.Fleet
 	of       map[string]*stationClient
 	patience time.Duration
+	gap      time.Duration // between writes to one
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 }
 
-// stationClient holds nil while it is not connected.
-type stationClient struct{ atomic.Pointer[rpc.Client] }
+type stationClient struct {
+	address   string
+	verifiers []string
+	channel   atomic.Pointer[link.Channel] // nil while it is not connected
+}
+
+// errAway is the reply of a station that is not connected, and so has measured nothing.
+var errAway = errors.New("the station is not connected")
+
+func (c *stationClient) Give(o *link.Order, replied link.Replied) {
+	if channel := c.channel.Load(); channel != nil {
+		channel.Give(o, replied)
+	} else {
+		replied(nil, errAway)
+	}
+}
 
 // connect returns once each station has been tried. One that is not up yet is tried again.
-func (config Stations) connect(slow float64) *stations {
+func (config Stations) connect(fleet *link.Fleet, slow float64) *stations {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &stations{of: map[string]*stationClient{}, patience: time.Duration(float64(stationPatience) * slow), stop: stop}
+	s := &stations{Stations: config, fleet: fleet, of: map[string]*stationClient{}, patience: time.Duration(float64(stationPatience) * slow), stop: stop}
 	byAddress := map[string]*stationClient{}
-	var tried sync.WaitGroup
 	for verifier, address := range config.Of {
 		if byAddress[address] == nil {
-			c := new(stationClient)
-			byAddress[address] = c
-			tried.Add(1)
-			s.running.Go(func() { c.keep(ctx, config, address, sync.OnceFunc(tried.Done)) })
+			byAddress[address] = &stationClient{address: address}
 		}
-		s.of[verifier] = byAddress[address]
+		c := byAddress[address]
+		s.of[verifier], c.verifiers = c, append(c.verifiers, verifier)
+	}
+	s.gap = link.Gap(len(byAddress))
+	var tried sync.WaitGroup
+	for _, c := range byAddress {
+		tried.Add(1)
+		s.running.Go(func() { s.keep(ctx, c, sync.OnceFunc(tried.Done)) })
 	}
 	tried.Wait()
 	return s
@@ -64,84 +85,68 @@ func (s *stations) close() {
 }
 
 // keep connects again whenever the connection ends.
-func (c *stationClient) keep(ctx context.Context, config Stations, address string, tried func()) {
+func (s *stations) keep(ctx context.Context, c *stationClient, tried func()) {
 	defer tried()
 	for ; ctx.Err() == nil; _ = sleep.For(ctx, redialPause) {
 		dialling, cancel := context.WithTimeout(ctx, stationPatience)
-		conn, err := config.Dial(dialling, address)
+		conn, err := s.Dial(dialling, c.address)
 		if cancel(); err != nil {
 			tried()
 			continue
 		}
-		stream := joinWrites(conn)
-		client := rpc.NewClient(stream)
-		c.Store(client)
+		channel := link.NewChannel(conn, s.gap, s.fleet, c.verifiers)
+		c.channel.Store(channel)
 		tried()
-		select {
-		case <-stream.ended:
-		case <-ctx.Done():
+		connected, ended := context.WithCancel(ctx)
+		go func() { channel.Listen(conn); ended() }()
+		for sleep.For(connected, s.patience/20) == nil {
+			channel.GiveUp(s.patience)
 		}
-		c.Store(nil)
-		_ = client.Close()
+		c.channel.Store(nil)
+		channel.End(link.ErrUnheard)
+		_ = conn.Close()
 	}
+}
+
+// having returns the stations of some targets. It may pass over those with only spares.
+func (s *stations) having(targets []api.Target, spares bool) []*stationClient {
+	found := make([]*stationClient, 0, 4)
+	for i := range targets {
+		if c := s.of[targets[i].ID]; (spares || !targets[i].Spare) && !slices.Contains(found, c) {
+			found = append(found, c)
+		}
+	}
+	return found
 }
 
 // prepare has the stations of some verifiers connect to them.
 func (s *stations) prepare(j job, verifiers []api.Likely) {
-	var told []*stationClient
-	for _, v := range verifiers {
-		if c := s.of[v.ID]; !slices.Contains(told, c) {
-			if client := c.Load(); client != nil {
-				client.Go("Station.Prepare", Preparing{verifiers, j}, new(bool), make(chan *rpc.Call, 1))
-			}
-			told = append(told, c)
-		}
+	order := preparing(j, verifiers)
+	for _, c := range s.having(order.Challenge.Verifiers, true) {
+		c.Give(order, ignore)
 	}
 }
 
 // visit plays a job at each station of its challenge, and joins the results. It may pass over those with only spares.
 func (s *stations) visit(ctx context.Context, challenge *api.Challenge, j job, spares bool) (measured, error) {
-	began := time.Now()
-	all := measured{Submissions: []api.Submission{{Token: challenge.Token}}}
-	bare := *challenge
-	bare.Token = "" // No station needs it, and it would cross each link twice.
-	var visited []*stationClient
-	done, open := make(chan *rpc.Call, len(challenge.Verifiers)), map[*rpc.Call]*stationClient{}
-	for _, target := range challenge.Verifiers {
-		if c := s.of[target.ID]; (spares || !target.Spare) && !slices.Contains(visited, c) {
-			if client := c.Load(); client != nil {
-				open[client.Go("Station.Measure", Visit{&bare, j}, new(Visited), done)] = c
-			}
-			visited = append(visited, c)
+	began, visited := link.Now(), s.having(challenge.Verifiers, spares)
+	all := measured{
+		Submissions: []api.Submission{{Token: challenge.Token, Reports: make([][]byte, 0, len(challenge.Verifiers))}},
+		Links:       make([]history.Link, 0, len(challenge.Verifiers)),
+	}
+	replies, err := ask(ctx, j.order(challenge), visited...)
+	for i, r := range replies {
+		switch part, err := r.read(s.fleet); {
+		case err == nil:
+			all.join(part)
+		case errors.Is(err, link.ErrUnheard):
+			all.unheard = append(all.unheard, visited[i].verifiers...)
+		case !errors.Is(err, errAway):
+			return all, err
 		}
 	}
-	patience := time.NewTimer(s.patience)
-	defer patience.Stop()
-awaiting:
-	for range len(open) {
-		select {
-		case call := <-done:
-			if failure, ok := errors.AsType[rpc.ServerError](call.Error); ok {
-				return all, failure
-			} else if call.Error == nil {
-				all.join(call.Reply.(*Visited).Measured)
-				delete(open, call)
-			}
-		case <-patience.C:
-			break awaiting
-		case <-ctx.Done():
-			return all, ctx.Err()
-		}
-	}
-	for _, silent := range open {
-		for _, target := range challenge.Verifiers {
-			if s.of[target.ID] == silent {
-				all.unheard = append(all.unheard, target.ID)
-			}
-		}
-	}
-	all.Crossed = time.Since(began) - all.Took
-	return all, nil
+	all.Crossed = link.Now() - began - all.Took
+	return all, err
 }
 
 func (m *measured) join(part measured) {
