@@ -68,13 +68,11 @@ type line struct {
 	task              *task // the one that is running, or nil
 	idleTasks         []*task
 	sources           map[int32]source
-	// busy, if set, is read at every poll and is not in epoll, whose bookkeeping would cost both ends of each packet.
-	busy     *socket
-	inbox    *inbox
-	record   [maxPacket]byte // scratch space for streams
-	running  []func()
-	stopping bool
-	spinning bool // it never sleeps
+	inbox             *inbox
+	record            [maxPacket]byte // scratch space for streams
+	running           []func()
+	stopping          bool
+	spinning          bool // it never sleeps
 }
 
 func newLine() (*line, error) {
@@ -193,8 +191,7 @@ func (l *line) run() {
 
 // work delivers parcels until none is due or it is time to poll again, and reports whether there were any.
 func (l *line) work() (worked bool) {
-	now := Now()
-	for until := now + pollGap; now < until; now, worked = Now(), true {
+	for now, until := Now(), Now()+pollGap; now < until; now, worked = Now(), true {
 		switch {
 		case l.punctual.next() <= now:
 			l.release(&l.punctual)
@@ -211,9 +208,6 @@ func (l *line) work() (worked bool) {
 
 // poll lets each source that is ready receive once, and returns how many there were.
 func (l *line) poll(events []unix.EpollEvent) int {
-	if l.busy != nil {
-		l.busy.receive()
-	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return 0
@@ -272,10 +266,7 @@ func (l *line) sleep() {
 	l.asleep.Store(true)
 	if !l.hasMail.Load() {
 		// ppoll takes nanoseconds on every kernel; epoll_wait takes milliseconds.
-		files := [3]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}, {Fd: int32(l.bell), Events: unix.POLLIN}, {Fd: -1, Events: unix.POLLIN}}
-		if l.busy != nil {
-			files[2].Fd = int32(l.busy.fd)
-		}
+		files := [2]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}, {Fd: int32(l.bell), Events: unix.POLLIN}}
 		timeout := unix.NsecToTimespec(int64(min(wait, time.Minute)))
 		// An interruption only shortens the sleep.
 		if l.alone {

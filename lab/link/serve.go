@@ -100,12 +100,7 @@ func (s *server) setUp(body []byte) error {
 		return err
 	}
 	s.network = newNetwork(NewFleet(first.Verifiers), s.line)
-	if err := s.network.listen(first.SourceIP); err != nil {
-		return err
-	}
-	s.line.busy = s.network.socket
-	s.line.unwatch(s.line.busy.fd)
-	return s.line.watch(cutsFile, cutReader{s.network})
+	return errors.Join(s.network.listen(first.SourceIP), s.line.watch(cutsFile, cutReader{s.network}))
 }
 
 // carryOut does the order that a task holds.

@@ -86,9 +86,7 @@ func (s *socket) receive() {
 		from := netip.AddrPortFrom(netip.AddrFrom4(slot.name.Addr), binary.BigEndian.Uint16(portBytes(&slot.name)))
 		arrived := in.clock.arrival(slot.control.stamp(int(header.Controllen)))
 		header.SetControllen(int(unsafe.Sizeof(slot.control)))
-		if i%4 == 0 {
-			s.line.releasePunctual()
-		}
+		s.line.releasePunctual()
 		s.handle(slot.data[:header.length], from, arrived)
 	}
 }
