@@ -46,7 +46,7 @@ func (o *Order) appendTo(b []byte, fleet *Fleet, reached []bool) []byte {
 		index := fleet.byID[t.ID].index
 		b = codec.AppendUvarints(b, uint64(index), uint64(t.ExpectMicros), uint64(t.BoundMicros), uint64(t.NeededMicros), uint64(t.Probes))
 		if b = codec.AppendBool(codec.AppendBool(b, t.Spare), reached[index]); reached[index] {
-			if b = codec.AppendBytes(b, []byte(t.Pass)); o.Browser != nil {
+			if b = codec.AppendBytes(b, t.Pass); o.Browser != nil {
 				b = codec.AppendBytes(b, t.WebSocket)
 			}
 		}

@@ -22,6 +22,7 @@ import (
 
 // echo is a verifier that checks nothing, and serves in turns.
 func echo(b *testing.B, id string) netip.AddrPort {
+	b.Helper()
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(b, err)
 	require.NoError(b, conn.SetReadBuffer(4<<20))
