@@ -213,6 +213,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [What a check costs, by each way in](ways-in.md)
 - [Backing up all the time](continuous-backup.md)
 - [A manual in the field's words](plain-manual.md)
+- [A page for three in the morning](recovery-page.md)
 - [Second reading: continuous backups, and long histories](review-backups-and-history.md)
 - [A key that only backs up](backup-key.md)
 - [An outside check of backups, the index, extracts and cells](outside-check-data.md)

@@ -10,7 +10,7 @@ An independent reader (a model) listed every promise of 0.4.0's documents, and f
 | Asks when verifiers are down | They get a challenge and `verifiers_down`. `admission.md` and the description of `status` were out of date. |
 | An unsure ledger stops, but a rollback can go unnoticed; a replica that runs twice | Fixed in the code by [durable witnesses](durable-witnesses.md). `promises.md` names what no software can notice. |
 | A minority needs no help, but one dead and one restarted stop the ledger | [The stop is needed](durable-witnesses.md). A restarted replica counts as down, and the page says so. |
-| A late list's revocations always apply, but not to an entry that has changed | See [the recovery guide](../docs/operations-recovery.md#the-replicas-lists). |
+| A late list's revocations always apply, but not to an entry that has changed | See [the guide on backups](../docs/operations-backup.md#the-replicas-lists). |
 | A join token works once more after a recovery | Fixed in the code. |
 | A sheet is applied whole, but a part of a long one may be saved | Whole. A long sheet is saved as a plan that any coordinator finishes. The other sentence is the history of 0.2.0. |
 | An API key is given once, but a repeat gets it again | The description names the repeat, and its `conflict`. |
