@@ -16,4 +16,4 @@ CI still runs the page as written. `.ci/runbooks` gives `ssh`, `scp` and `system
 Writing it for real hosts showed that the old advice to rename the data folder fails where the manual says to mount a disk. The page now moves the folder's contents.
 
 No flag was needless once the coordinators' proof had gone: `--without-coordinator` concerns their high-water marks, which stay.
-The three procedures use 9 commands and 10 flags.
+The three procedures use 10 commands and 10 flags.
