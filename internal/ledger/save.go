@@ -228,9 +228,10 @@ func (c *Client) send() {
 		}
 	}
 	c.savedBytes.Add(uint64(len(request)))
-	c.reported.Leave(now, len(saves), now.Sub(came))
-	c.admitted.Leave(now, firsts, now.Sub(came))
-	c.admitted.Drop(len(saves) - firsts) // Repeats say nothing of the capacity.
+	for _, m := range c.meters() { // A repeat overtakes the log's queue, so it says nothing of that or of the capacity.
+		m.Leave(now, firsts, now.Sub(came))
+		m.Drop(len(saves) - firsts)
+	}
 	c.outbox.mu.Lock()
 	c.outbox.window.Answer(began, now, len(request), len(request)*firsts/len(saves))
 	c.startSender()

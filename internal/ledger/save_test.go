@@ -121,3 +121,24 @@ func testASaveThatOvertakesABacklogDoesNotHideItFromAdmission(t *testing.T) {
 	all.Wait()
 	assert.GreaterOrEqual(t, client.Load().Wait, queue)
 }
+
+// A repeat needs only a heartbeat, which overtakes the log's queue. If its wait counted, one in each reading would hide any queue.
+func TestARepeatDoesNotHideTheQueueOfSaves(t *testing.T) {
+	simtest.Test(t, testARepeatDoesNotHideTheQueueOfSaves)
+}
+
+func testARepeatDoesNotHideTheQueueOfSaves(t *testing.T) {
+	const queue = 50 * time.Millisecond
+	cluster := ledgertest.Start(t, 1)
+	client, leader := cluster.Client(), cluster.Leader()
+	p := proposal(client, "north", "ann")
+	leader.Freeze()
+	time.AfterFunc(queue, leader.Thaw)
+	save(t, client, p)
+	repeat, err := client.Save(patient(t), p)
+	require.NoError(t, err)
+	require.False(t, repeat.First)
+	r := client.Load()
+	assert.Equal(t, 1, r.Served)
+	assert.GreaterOrEqual(t, r.Wait, queue)
+}

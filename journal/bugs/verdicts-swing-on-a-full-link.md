@@ -1,8 +1,20 @@
 # Verdicts swing on a full link
 
-- **Found by** the outside check's drill `rush`, which asks that every second have half the verdicts of the median one. **Open.** It failed 2 runs of 9 on a crowded machine, so CI can fail by chance. The drill is unchanged.
-- **Shows:** on a link of about 1 MB/s, seconds have from 240 to 1,100 verdicts. One failed run had 992, 818, 732, 1035, 529, 293, 475, 689, 350, 257 and 307. No verdict is lost or wrong.
-- **Cause:** not traced. The highs fit one copy out of the leader and the middle two, so the leader may be changing between [the chain](../chain.md) and branches, with admission cutting after each change.
-- **Tried, and not kept:** staying in the chain for 32 s once the link is found full. Three runs passed, but still swung from 247 to 854. Without admission's recovery after a stall, one run passed, which says nothing.
-  Twelve runs at once overloaded the machine and all failed, with or without that recovery.
-- **Test:** `go run ./lab/promises local --dir DIR --scenario rush`, several times.
+**Found by** the outside check's drill `rush`, which asks that every second have half the verdicts of the median one. It failed 2 runs of 9. **Fixed,** with the drill unchanged.
+
+**How it showed.** On a link of about 1 MB/s, seconds had from 240 to 1,100 verdicts. No verdict was lost or wrong.
+
+**Cause.** Audit reads took the link. Their throttle goes by how late the coordinators' saves are, and a coordinator reported the least wait of any save in 200 ms.
+A repeated submission needs only a heartbeat, which overtakes the entries' queue. So one repeat in each report hid a queue of any length.
+In a trace of the leader, saves waited 840 ms while the throttle saw 17. It then doubled the reads' rate every 100 ms. Pings saw no queue either, since the link gives each connection its turn.
+Admission's own reading had the same hole: it swung between 31 and 400 ms under a growing queue.
+
+**Fix.** Only first saves count towards a wait. `TestARepeatDoesNotHideTheQueueOfSaves` guards it.
+
+| Two drills at once on four cores | Before | After |
+|---|---|---|
+| Runs that failed | 3 of 6 | 0 of 4 so far |
+| Most that reads took in a second, kB, in two runs | 708 and 867 | 204 and 294 |
+
+**The wrong guess** was that the leader changed between [the chain](../chain.md) and branches. It does, after 2, 4 and 8 s, and each trial adds 200 to 500 ms to the queue. But the seconds with under half of the verdicts had no trial in them.
+Staying in the chain for 32 s had been tried for that guess, and still swung from 247 to 854.

@@ -45,11 +45,11 @@ func (m *Meter) Enter(now time.Time, count int) {
 	m.open, m.reading.Arrived = m.open+count, m.reading.Arrived+count
 }
 
-// Leave counts work that is done, after so long a wait.
+// Leave counts work that is done, after so long a wait. With a count of 0 it only ends a silence.
 func (m *Meter) Leave(now time.Time, count int, waited time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.reading.Served == 0 || waited < m.reading.Wait {
+	if count > 0 && (m.reading.Served == 0 || waited < m.reading.Wait) {
 		m.reading.Wait = waited
 	}
 	m.open, m.reading.Served, m.movedAt = m.open-count, m.reading.Served+count, now
