@@ -18,4 +18,17 @@ The last was run with a mock of the cgroup's files, which enforced nothing. The 
 - The first cache of look-ups was dropped with any doubt of a verifier, and saved nothing: the script's backend measures nothing, so every verifier was always in doubt.
 - Reaping in the node itself would take exit codes from `os/exec`. A separate init in the image would not help other images.
 
-**Not done.** Uploads and reads still spend a coordinator's CPU quota, and the bounds on borders and bodies do not shrink with its memory.
+**Not done.** The bounds on borders and bodies do not shrink with a coordinator's memory.
+
+## A CPU quota
+
+A cgroup that has spent its quota is frozen whole, so the worker's low priority did not protect checks. With half a core and 100 checks a second, another tenant's uploads raised the checks' p90 from 3 or 4 ms to 47, 47 and 49.
+
+| Option | |
+|---|---|
+| A child cgroup for the worker | Not built. A container's cgroup files are read-only |
+| Sleeps in the parser and the readers | Not built. Each new loop would need one, and the collector has none |
+| A fixed quarter for the worker | Not built. A million servers need most of a core, also where checks need none |
+| **The coordinator stops and continues the worker and its children,** from a token bucket that fills with what checks leave | Taken. The p90 is 5, 7 and 7 ms, in turn with those runs, in a real cgroup of version 1 on three crowded cores |
+
+It costs the background up to 40% of a quota: the script, with its four uploads, took 45 and 47 s in place of 34 and 35. With no quota, it only reads the cgroup's files twice a second. Version 2's files were tested only as copies.

@@ -81,7 +81,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	defer func() { _ = socket.Close() }()
 	child := exec.CommandContext(ctx, confine.Self, WorkerCommand, "--log-level", s.LogLevel.String())
 	child.Args[0], child.Stdin, child.Stdout, child.Stderr, child.ExtraFiles = os.Args[0], heard, &answers, os.Stderr, []*os.File{socket}
-	return errors.Join(confine.RunTied(child), context.Cause(ctx))
+	return errors.Join(confine.RunBehind(child), context.Cause(ctx))
 }
 
 // answers takes what a worker writes, which is a byte for each piece of news.

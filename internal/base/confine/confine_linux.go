@@ -1,6 +1,7 @@
 package confine
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -58,11 +59,23 @@ func Yield() error {
 	return os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 }
 
-// RunTied runs a child that the kernel kills when this process dies, even if the child is frozen.
-func RunTied(child *exec.Cmd) error {
+// Tie has the kernel kill a child when this process dies, even if the child is frozen. The goroutine that calls it must
+// start the child, and call done once that has ended.
+func Tie(child *exec.Cmd) (done func()) {
 	// The kernel sends the signal when the thread that started the child ends, so that thread must stay.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return child.Run()
+	return runtime.UnlockOSThread
+}
+
+// RunBehind runs a tied child. Under a CPU quota, it and its own children get only what this process leaves.
+func RunBehind(child *exec.Cmd) error {
+	defer Tie(child)()
+	if err := child.Start(); err != nil {
+		return err
+	}
+	ctx, ended := context.WithCancel(context.Background())
+	defer ended()
+	go pace(ctx, child.Process.Pid, quota)
+	return child.Wait()
 }

@@ -19,7 +19,7 @@ func TestAFrozenChildDiesWithItsParent(t *testing.T) {
 	if os.Getenv(asParent) != "" {
 		child := exec.CommandContext(t.Context(), "sh", "-c", "echo $$; kill -STOP $$")
 		child.Stdout = os.Stdout
-		require.NoError(t, RunTied(child))
+		require.NoError(t, RunBehind(child))
 		return
 	}
 	output, written, err := os.Pipe()

@@ -16,8 +16,11 @@ func CPU(uint64) error { return nil }
 // Yield does nothing.
 func Yield() error { return nil }
 
-// RunTied only runs the child here.
-func RunTied(child *exec.Cmd) error { return child.Run() }
+// Tie does nothing.
+func Tie(*exec.Cmd) (done func()) { return func() {} }
+
+// RunBehind only runs the child here.
+func RunBehind(child *exec.Cmd) error { return child.Run() }
 
 // Room knows of no limits here.
 func Room() Limits { return unlimited }

@@ -100,6 +100,7 @@ func (j job) run(ctx context.Context, program string, input io.Reader) (parsed P
 	}
 	child := exec.CommandContext(ctx, program, Command, string(argument))
 	child.Stdin, child.Env = input, []string{"GOMAXPROCS=1", "GOMEMLIMIT=1GiB"}
+	defer confine.Tie(child)() // Under a CPU quota it is often paused, and would stay so.
 	output, err := child.Output()
 	const remedy = "simplify it, or save the region alone"
 	switch exit, ended := errors.AsType[*exec.ExitError](err); {
