@@ -1,6 +1,7 @@
 package confine
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,13 +27,13 @@ func quotaIn(mount, memberships string) (cores float64) {
 			continue
 		}
 		for dir := filepath.Join(top, group); strings.HasPrefix(dir, top); dir = filepath.Dir(dir) {
-			var text string
+			var text bytes.Buffer
 			for _, name := range files {
 				content, _ := os.ReadFile(filepath.Join(dir, name))
-				text += string(content)
+				text.Write(content)
 			}
 			var allowed, period float64 // With no quota, the first is "max" or -1.
-			if _, err := fmt.Fscan(strings.NewReader(text), &allowed, &period); err == nil && allowed > 0 && (cores == 0 || allowed/period < cores) {
+			if _, err := fmt.Fscan(&text, &allowed, &period); err == nil && allowed > 0 && (cores == 0 || allowed/period < cores) {
 				cores = allowed / period
 			}
 		}
