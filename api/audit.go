@@ -20,6 +20,8 @@ type AuditQuery struct {
 	Context string
 	// Region keeps the verdicts about that region. It has no index either.
 	Region string
+	// Label keeps the verdicts of watched servers that had it then. Only an extract takes it.
+	Label string
 	// From and To keep the verdicts saved in that time.
 	From, To time.Time
 	// Wait is how long to wait for a verdict when there is none yet.

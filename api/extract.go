@@ -2,8 +2,12 @@ package api
 
 import "time"
 
-// ManifestType is the type of a JWT whose claims are ManifestClaims.
-const ManifestType = "regioncheck-manifest+jwt"
+// The types of a JWT whose claims are ManifestClaims. One with a Label has its own, so that no reader which knows of no labels takes
+// it for all of the tenant's verdicts.
+const (
+	ManifestType      = "regioncheck-manifest+jwt"
+	LabelManifestType = "regioncheck-label-manifest+jwt"
+)
 
 // ExtractPage is the next records of an extract.
 type ExtractPage struct {
@@ -21,6 +25,7 @@ type ManifestClaims struct {
 	Subject string    `json:"subject,omitzero"`
 	Region  string    `json:"region,omitzero"`
 	Context string    `json:"context,omitzero"`
+	Label   string    `json:"label,omitzero"`
 	From    time.Time `json:"from,omitzero"`
 	To      time.Time `json:"to,omitzero"`
 	After   uint64    `json:"after"`
@@ -38,6 +43,6 @@ type ManifestClaims struct {
 	Complete bool `json:"complete"`
 	// Expired is the last verdict that has passed the tenant's retention period. No search finds those up to it.
 	Expired uint64 `json:"expired,omitzero"`
-	// Erased is the last verdict that an erasure may hide: one of Subject or, with only a Context, one of any subject.
+	// Erased is the last verdict that an erasure may hide: one of Subject or, with only a Context, one of any subject. With a Label it is UpTo.
 	Erased uint64 `json:"erased,omitzero"`
 }

@@ -12,7 +12,12 @@ const (
 	LargeFleet        = 50_000
 	MaxEnrolmentBytes = 16 << 20
 	MaxSiteBytes      = 128
-	MaxLabels         = 16
+	// A server can have MaxLabels. Those with over FewLabels can have MaxManyLabels between them.
+	MaxLabels     = 10_000
+	FewLabels     = 16
+	MaxManyLabels = 4_000_000
+	// MaxServerChangeBytes has room for MaxLabels of any length.
+	MaxServerChangeBytes = 1 << 20
 	// MaxFollowUps is how many follow-ups one failed check of a server can have.
 	MaxFollowUps = 3
 	// SiteErrorKm is how far a server may be from its stated position.

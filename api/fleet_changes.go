@@ -26,6 +26,8 @@ type StateChange struct {
 	Region string   `json:"region"`
 	Site   string   `json:"site,omitzero"`
 	Labels []string `json:"labels,omitzero"`
+	// ManyLabels stands in place of over FewLabels.
+	ManyLabels bool `json:"many_labels,omitzero"`
 	// Removed says that a server which was not confirmed, or was flagged, is no longer enrolled. It then has no State.
 	Removed bool        `json:"removed,omitzero"`
 	State   ServerState `json:"state,omitzero"`

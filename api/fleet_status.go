@@ -54,8 +54,10 @@ const (
 	CauseStopped      Cause = "stopped"
 )
 
-// FleetQuery narrows the servers that a FleetStatus lists. Its counts always cover them all.
+// FleetQuery narrows the servers that a FleetStatus lists. Only Label narrows its counts too.
 type FleetQuery struct {
+	// Label keeps the servers that have it, and shows no other label.
+	Label string
 	Site  string
 	State ServerState
 	// Flagged keeps only the servers that need attention.
@@ -67,9 +69,11 @@ type FleetQuery struct {
 
 // FleetStatus is the state of a tenant's servers.
 type FleetStatus struct {
-	Tenant string    `json:"tenant"`
-	At     time.Time `json:"at"`
-	// Seq is the last of the tenant's verdicts that it takes into account.
+	Tenant string `json:"tenant"`
+	// Label is set if it has only the servers with that.
+	Label string    `json:"label,omitzero"`
+	At    time.Time `json:"at"`
+	// Seq is the last of the tenant's verdicts that it takes into account, or with a Label 0.
 	Seq uint64 `json:"seq"`
 	Tally
 	// ProvedData counts the confirmed servers that proved their data, and not only a key.

@@ -15,6 +15,8 @@ info:
     It gets `conflict` if that answer was over 64 KiB, or was about servers of which one has since been erased.
     An erasure, a hold or a revocation takes effect at once, but gets 503 until any archive has it too.
 
+    A key with the scope `customer` is held to a label. It gets `forbidden` wherever that scope is not named, even where any other key will do.
+
     **Size.** `x-max-bytes` is the limit on each body, and headers are limited to about 16 KiB. A body
     must arrive within 5 s. An upload, which is a body whose limit is over 2 MiB, has 90 s. A
     coordinator takes one of a tenant's uploads at a time, and others wait for up to 10 s.
@@ -280,7 +282,7 @@ paths:
       operationId: getVerdict
       tags: [audit]
       summary: 'A challenge''s verdict, with its evidence'
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - $ref: '#/components/parameters/challenge'
         - $ref: '#/components/parameters/tenant'
@@ -351,7 +353,7 @@ paths:
       tags: [audit]
       summary: Begin a search whose result is signed as complete
       description: The page has no records.
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - {name: up_to, in: query, required: true, description: The seq of a checkpoint's head., schema: {type: integer, format: int64, minimum: 0}}
         - $ref: '#/components/parameters/after'
@@ -360,6 +362,7 @@ paths:
         - $ref: '#/components/parameters/context'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/label'
         - $ref: '#/components/parameters/tenant'
       responses:
         '200':
@@ -375,7 +378,7 @@ paths:
       operationId: continueExtract
       tags: [audit]
       summary: The next page of such a search
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - {name: manifest, in: query, required: true, description: That of the page before., schema: {type: string}}
         - $ref: '#/components/parameters/limit'
@@ -563,7 +566,7 @@ paths:
       operationId: getHead
       tags: [audit]
       summary: The signed end of the tenant's log
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - $ref: '#/components/parameters/tenant'
       responses:
@@ -580,7 +583,7 @@ paths:
       operationId: getCheckpoint
       tags: [audit]
       summary: The signed Merkle tree of the tenant's log
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - name: up_to
           in: query
@@ -602,7 +605,7 @@ paths:
       tags: [audit]
       summary: Proofs that verdicts are in a tree
       description: It answers for the first of the verdicts, and for at least one. Ask again for the rest.
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - {name: size, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The size of a checkpoint's tree.}
         - {name: seq, in: query, required: true, schema: {type: array, minItems: 1, maxItems: 500, items: {type: integer, format: int64, minimum: 0}}, description: The verdicts' sequence numbers.}
@@ -622,7 +625,7 @@ paths:
       operationId: getConsistency
       tags: [audit]
       summary: The proof that one tree begins with another
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - {name: old, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The size of the smaller tree.}
         - {name: size, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The size of a checkpoint's tree.}
@@ -642,7 +645,7 @@ paths:
       operationId: getFrontier
       tags: [audit]
       summary: What it takes to compute the tree from a verdict on
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - {name: seq, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The sequence number of the tree's last verdict.}
         - $ref: '#/components/parameters/tenant'
@@ -738,7 +741,7 @@ paths:
       operationId: getListing
       tags: [audit]
       summary: 'A verifier''s key and position, as a verdict names them'
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - $ref: '#/components/parameters/id'
       responses:
@@ -756,7 +759,7 @@ paths:
       operationId: getEncodedRegion
       tags: [audit]
       summary: 'A region version, in the form that the judge reads'
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - $ref: '#/components/parameters/hash'
       responses:
@@ -1070,7 +1073,7 @@ paths:
         - $ref: '#/components/parameters/tenant'
       requestBody:
         required: true
-        x-max-bytes: 16384
+        x-max-bytes: 1048576
         content:
           application/json:
             schema: {$ref: '#/components/schemas/ServerChange'}
@@ -1173,7 +1176,7 @@ paths:
       tags: [fleet]
       summary: Each server's state
       description: With over 50,000 servers it may be up to a minute old. Servers are in the order of region, site and name.
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - {name: site, in: query, schema: {type: string}}
         - {name: state, in: query, allowEmptyValue: true, schema: {$ref: '#/components/schemas/ServerState'}}
@@ -1183,6 +1186,7 @@ paths:
           description: Asks for a page of servers. Without it, the request gets too_large if over 50,000 match.
           schema: {type: integer, minimum: 1, maximum: 50000}
         - {name: after, in: query, description: The next of the page before., schema: {type: string}}
+        - $ref: '#/components/parameters/label'
         - $ref: '#/components/parameters/tenant'
       responses:
         '200':
@@ -1199,13 +1203,14 @@ paths:
       operationId: getFleetChanges
       tags: [fleet]
       summary: The changes of servers' states after a cursor
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - name: after
           in: query
           allowEmptyValue: true
           description: The next of an earlier answer, or `now`. Without it, the answer begins with the oldest change that is kept.
           schema: {type: string}
+        - $ref: '#/components/parameters/label'
         - $ref: '#/components/parameters/tenant'
       responses:
         '200':
@@ -1241,7 +1246,7 @@ paths:
       tags: [fleet]
       summary: A signed residency statement
       description: It covers whole days in UTC, up to 366, or ends now. The token's claims are a Statement.
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
         - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
         - $ref: '#/components/parameters/to'
@@ -1265,8 +1270,9 @@ paths:
       operationId: getFleetMetrics
       tags: [fleet]
       summary: 'The states, for Prometheus'
-      security: [{apiKey: [audit]}]
+      security: [{apiKey: [audit]}, {apiKey: [customer]}]
       parameters:
+        - $ref: '#/components/parameters/label'
         - $ref: '#/components/parameters/tenant'
       responses:
         '200':
@@ -1990,6 +1996,13 @@ components:
       description: A node's certificate from the cluster's own authority.
 
   parameters:
+    label:
+      name: label
+      in: query
+      description: >-
+        Keeps the watched servers that have this label, or had it at the time, and names no other. A key with the scope customer
+        has its own by default, and gets forbidden for any other. A cursor of changes is good only with the label that it came with.
+      schema: {$ref: '#/components/schemas/Name'}
     tenant:
       name: Regioncheck-Tenant
       in: header
@@ -2119,6 +2132,7 @@ components:
           items: {type: string}
           minItems: 1
           maxItems: 64
+        server_label: {$ref: '#/components/schemas/Name', description: 'With the one scope customer, the label of the only servers that it reads.'}
         expires_at: {type: string, format: date-time, description: Ends the key by the ledger's time.}
         created_at: {type: string, format: date-time}
         revoked_at: {type: string, format: date-time}
@@ -2652,6 +2666,7 @@ components:
         subject: {type: string}
         region: {type: string}
         context: {type: string}
+        label: {type: string, description: 'With one, the type is regioncheck-label-manifest+jwt, and erased is up_to.'}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         after: {type: integer, format: int64, minimum: 0}
@@ -2708,9 +2723,10 @@ components:
       required: [tenant, at, seq, states, flagged, sites, servers, outages]
       properties:
         tenant: {type: string}
+        label: {type: string, description: Set if it has only the servers with that.}
         at: {type: string, format: date-time}
         seq:
-          description: The last of the tenant's verdicts that it takes into account.
+          description: The last of the tenant's verdicts that it takes into account. With a label it is 0.
           type: integer
           format: int64
           minimum: 0
@@ -3092,9 +3108,9 @@ components:
         keys: {type: array, items: {$ref: '#/components/schemas/Key'}}
         recovery_key: {type: string, description: 'The id of the recovery key, if the cluster has one.'}
     Labels:
-      description: Name the groups that a server is in, such as a customer's. A statement covers one. If absent, it keeps those that it has.
+      description: Name the groups that a server is in, such as a customer's. A statement covers one. If absent, it keeps those that it has. A join token can give 16.
       type: array
-      maxItems: 16
+      maxItems: 10000
       items: {$ref: '#/components/schemas/Name'}
     Listing:
       description: Ties a verifier's report key to its position. A new key or position is a new listing.
@@ -3157,6 +3173,7 @@ components:
           items: {type: string}
           minItems: 1
           maxItems: 64
+        server_label: {$ref: '#/components/schemas/Name', description: 'With the one scope customer, the label of the only servers that it reads.'}
         expires_at: {type: string, format: date-time, description: Ends the key by the ledger's time.}
     NewFleetToken:
       description: 'Asks for a join token, with which agents enrol their own keys.'
@@ -3477,7 +3494,7 @@ components:
     Scope:
       description: 'A tenant''s key has any of check, audit, feed, regions, fleet, erase and hold. monitor, drain and admin are the operator''s, and each includes the one before.'
       type: string
-      enum: [check, audit, feed, regions, fleet, erase, hold, monitor, drain, admin]
+      enum: [check, audit, feed, regions, fleet, erase, hold, customer, monitor, drain, admin]
     Server:
       description: An enrolled server.
       type: object
@@ -3640,6 +3657,7 @@ components:
         region: {type: string}
         site: {type: string}
         labels: {$ref: '#/components/schemas/Labels'}
+        many_labels: {type: boolean, description: Stands in place of over 16 labels.}
         removed: {type: boolean, description: 'A server that was not confirmed, or was flagged, is no longer enrolled. It then has no state.'}
         state: {$ref: '#/components/schemas/ServerState'}
         cause: {$ref: '#/components/schemas/Cause'}

@@ -19,6 +19,8 @@ const (
 	ScopeErase Scope = "erase"
 	// ScopeHold keeps the tenant's verdicts from erasure, and lets them go again.
 	ScopeHold Scope = "hold"
+	// ScopeCustomer reads the status, changes, statements and verdicts of the servers with one label. A key with it has no other scope.
+	ScopeCustomer Scope = "customer"
 	// ScopeMonitor reads the cluster's state, and no tenant's verdicts.
 	ScopeMonitor Scope = "monitor"
 	// ScopeDrain is ScopeMonitor, and also drains and undrains verifiers, though never by force.

@@ -35,6 +35,8 @@ type NewAPIKey struct {
 	Label string `json:"label,omitzero"`
 	// Regions, if set, are the only ones whose verdicts it reads. Its one scope must be ScopeFeed.
 	Regions []string `json:"regions,omitzero"`
+	// ServerLabel comes with ScopeCustomer, and is the label of the only servers that it reads.
+	ServerLabel string `json:"server_label,omitzero"`
 	// ExpiresAt, if set, ends the key by the ledger's time.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }

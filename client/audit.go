@@ -61,6 +61,9 @@ func encodeQuery(query api.AuditQuery) string {
 	if query.Context != "" {
 		values.Set("context", query.Context)
 	}
+	if query.Label != "" {
+		values.Set("label", query.Label)
+	}
 	if query.Region != "" {
 		values.Set("region", query.Region)
 	}

@@ -72,6 +72,9 @@ const statusPage = 10_000
 // FleetStatusPage is FleetStatus in one call. Without a Limit, it is refused as too large if over api.LargeFleet servers match.
 func (c *Client) FleetStatusPage(ctx context.Context, query api.FleetQuery) (api.FleetStatus, error) {
 	values := url.Values{"site": {query.Site}, "state": {string(query.State)}}
+	if query.Label != "" {
+		values.Set("label", query.Label)
+	}
 	if query.Flagged {
 		values.Set("flagged", "true")
 	}
@@ -88,6 +91,11 @@ func (c *Client) FleetStatusPage(ctx context.Context, query api.FleetQuery) (api
 // or empty for all that are kept. It needs the scope audit.
 func (c *Client) FleetChanges(ctx context.Context, after string) (api.StateChanges, error) {
 	return answer[api.StateChanges](ctx, c, http.MethodGet, "/v1/fleet/changes?after="+url.QueryEscape(after), nil)
+}
+
+// FleetChangesOf is FleetChanges for the servers with a label. Its cursors are good only with that label, and differ at each call.
+func (c *Client) FleetChangesOf(ctx context.Context, label, after string) (api.StateChanges, error) {
+	return answer[api.StateChanges](ctx, c, http.MethodGet, "/v1/fleet/changes?"+url.Values{"label": {label}, "after": {after}}.Encode(), nil)
 }
 
 // FleetReport returns each server's record for a period, which ends now if to is zero. A long

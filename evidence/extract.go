@@ -24,6 +24,8 @@ type Selection struct {
 	Subject string `json:"subject,omitzero"`
 	Region  string `json:"region,omitzero"`
 	Context string `json:"context,omitzero"`
+	// Label keeps those of the watched servers that had it then. No verdict shows that, so it is the service's word in the manifest.
+	Label string `json:"label,omitzero"`
 	// From and To keep the verdicts saved from one time until just before the other.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
@@ -52,7 +54,7 @@ func (s *Selection) keeps(e *entry) bool {
 }
 
 func (s *Selection) query() api.AuditQuery {
-	return api.AuditQuery{After: s.After, Subject: s.Subject, Region: s.Region, Context: s.Context, From: s.From, To: s.To}
+	return api.AuditQuery{After: s.After, Subject: s.Subject, Region: s.Region, Context: s.Context, Label: s.Label, From: s.From, To: s.To}
 }
 
 // A search returns its next records at each call that succeeds, and whether there may be more.
@@ -208,6 +210,9 @@ func Extract(ctx context.Context, service *client.Client, to io.Writer, options 
 	}, func(p page) error { return e.write(ctx, p) })
 	if err == nil {
 		err = stillInLog(ctx, service, &checkpoint.Head)
+		if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.Code == api.CodeForbidden {
+			err = stillInTree(ctx, service, checkpoint)
+		}
 	}
 	if err != nil {
 		return done, err
@@ -232,6 +237,15 @@ func stillInLog(ctx context.Context, service *client.Client, earlier *api.Head) 
 	})
 	if err == nil && (len(page.Records) == 0 || page.Records[0].Chain != earlier.Chain) {
 		err = fmt.Errorf("%w: it no longer has verdict %d", errOtherLog, earlier.Seq)
+	}
+	return err
+}
+
+// stillInTree is stillInLog for a customer's key, which cannot read that verdict.
+func stillInTree(ctx context.Context, service *client.Client, earlier *api.Checkpoint) error {
+	now, err := patiently(ctx, func(ctx context.Context) (*api.Frontier, error) { return service.Frontier(ctx, earlier.Head.Seq) })
+	if err == nil && tree.Frontier(*now).Head().Root != earlier.Root {
+		err = fmt.Errorf("%w: it no longer has verdict %d", errOtherLog, earlier.Head.Seq)
 	}
 	return err
 }

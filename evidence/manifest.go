@@ -71,6 +71,10 @@ func beginSignedSearch(ctx context.Context, service *client.Client, s *Selection
 	} else if err != nil {
 		return nil, err
 	}
+	m, _, err := signed.Peek[api.ManifestClaims](page.Manifest)
+	if err == nil && s.Label == "" {
+		s.Label = m.Label // A customer's key has its own.
+	}
 	return &signedSearch{service, page.Manifest}, nil
 }
 
@@ -92,9 +96,12 @@ func (s *signedSearch) next(ctx context.Context, limit int) (*api.RecordPage, er
 // checkManifest holds an extract to what the service found.
 func (v *verification) checkManifest() error {
 	if v.start.Version != manifestVersion {
+		if v.extract != nil && v.extract.Label != "" {
+			return errors.New("only a manifest can show that an extract is of a label")
+		}
 		return nil
 	}
-	m, err := signed.Open[api.ManifestClaims](v.end.Manifest, v.end.Keys, api.ManifestType)
+	m, err := signed.Open[api.ManifestClaims](v.end.Manifest, v.end.Keys, api.ManifestType, api.LabelManifestType)
 	if err != nil {
 		return fmt.Errorf("the manifest: %w", err)
 	}
@@ -107,7 +114,7 @@ func (v *verification) checkManifest() error {
 		return errors.New("the manifest was signed for another checkpoint")
 	case head.Tenant != m.Tenant || head.Seq != m.UpTo:
 		return errors.New("the manifest does not end at the signed head")
-	case m.Subject != x.Subject || m.Region != x.Region || m.Context != x.Context || m.After != x.After,
+	case m.Subject != x.Subject || m.Region != x.Region || m.Context != x.Context || m.Label != x.Label || m.After != x.After,
 		!m.From.Equal(x.From) || !m.To.Equal(x.To) || len(x.Challenges) > 0:
 		return errors.New("the manifest was signed for another selection")
 	case !m.Complete:

@@ -29,12 +29,20 @@ func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options
 	if err != nil {
 		return Extracted{}, err
 	}
+	pages := options.pages(ctx, service, head.Seq)
+	if options.Label != "" { // Only a signed search takes one, and that notices a restore by itself.
+		search, err := beginSignedSearch(ctx, service, &options.Selection, head.Seq)
+		if err != nil {
+			return Extracted{}, err
+		}
+		pages = pagesOf(ctx, search.next)
+	}
 	// Without a byte order mark, Excel does not read UTF-8.
 	if _, err := io.WriteString(to, "\uFEFF"+columns+"\n"); err != nil {
 		return Extracted{}, err
 	}
-	done, err := each(ctx, head.Tenant, options.pages(ctx, service, head.Seq), options.Progress, rowsOf, csv.NewWriter(to).WriteAll)
-	if err != nil {
+	done, err := each(ctx, head.Tenant, pages, options.Progress, rowsOf, csv.NewWriter(to).WriteAll)
+	if err != nil || options.Label != "" {
 		return done, err
 	}
 	return done, stillInLog(ctx, service, head)

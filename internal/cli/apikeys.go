@@ -32,12 +32,14 @@ A key for the tenant that --tenant names can have the scopes:
   fleet    enrol and remove the tenant's servers
   erase    erase the tenant's subjects
   hold     keep the tenant's subjects from erasure
+  customer alone and with --server-label, read only the servers that have that label
 An operator's key names no tenant, and can have:
   monitor  read the cluster's state, and no verdicts
   drain    also drain and undrain verifiers, though never by force
   admin    do everything, for any tenant`,
 		Example: `  (umask 077; regioncheck api-keys create --tenant northline --scope check,audit --label backend > northline.key)
   regioncheck api-keys create --tenant northline --scope feed --region US-NJ --expires 2028-01-01
+  regioncheck api-keys create --tenant cobalt --scope customer --server-label acme
   regioncheck api-keys create --scope monitor --label dashboard --json`,
 		Args: cobra.NoArgs,
 		RunE: a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {
@@ -54,6 +56,7 @@ An operator's key names no tenant, and can have:
 	command.Flags().StringSliceVar(&scopes, "scope", nil, "what the key may do; repeat it, or separate scopes with commas")
 	command.Flags().StringVar(&wanted.Label, "label", "", "what the key is for")
 	command.Flags().StringArrayVar(&wanted.Regions, "region", nil, "a region whose verdicts the key may read; repeat it for more; default: all")
+	command.Flags().StringVar(&wanted.ServerLabel, "server-label", "", "the label of the servers that a customer's key may read")
 	timeFlag(command.Flags(), &wanted.ExpiresAt, "expires", "end the key at this date or time")
 	needFlags(command, "scope")
 	return command
@@ -71,6 +74,9 @@ func (a *app) apiKeysListCommand() *cobra.Command {
 				var scopes []string
 				for _, scope := range key.Scopes {
 					scopes = append(scopes, string(scope))
+				}
+				if key.ServerLabel != "" {
+					scopes[0] += ":" + key.ServerLabel
 				}
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 					key.ID, cell(key.Tenant), strings.Join(scopes, ","), timeCell(key.CreatedAt), timeCell(key.RevokedAt),

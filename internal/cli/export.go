@@ -26,13 +26,14 @@ func (a *app) auditExportCommand() *cobra.Command {
 regions that they need, and a signed checkpoint. Run it again to finish an interrupted
 export, or to add the verdicts saved since.
 
-With --subject, --region, --context, --from or --to it writes an extract, to a new file: only
+With --subject, --region, --context, --label, --from or --to it writes an extract, to a new file: only
 those verdicts, each with the proof that it is in the log, and the service's signed word
 that no others match.`,
 		Example: `  regioncheck audit export history.jsonl
   regioncheck audit export 2027.jsonl --after 12800000000 --up-to 25600000000
   regioncheck audit export wager.jsonl --challenge 01a2b3c4d5e6f708192a3b4c5d6e7f8091a2b3c4d5e6f708
   regioncheck audit export alice.jsonl --subject alice --from 2027-01-03 --to 2027-01-04
+  regioncheck audit export acme.jsonl --label acme --from 2027-01-01
   regioncheck audit export colorado.csv --region US-CO --from 2027-01-03`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
@@ -59,6 +60,7 @@ that no others match.`,
 	flags := command.Flags()
 	auditFlags(flags, &query)
 	searchFlags(flags, &query)
+	labelFlag(flags, &query.Label, "only those of watched servers, while they had this label")
 	flags.StringVar(&challenge, "challenge", "", "export only this challenge's verdict")
 	flags.Uint64Var(&upTo, "up-to", 0, "end with the verdict of this sequence number; default: the latest")
 	flags.BoolVar(&table, "csv", false, "write a table, which has no evidence; default: if FILE ends in .csv")

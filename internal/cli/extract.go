@@ -20,11 +20,11 @@ import (
 const incomplete = "This extract has no manifest, so it cannot prove that it is complete: verdicts may have been taken out."
 
 // selectors are the flags that make an export an extract.
-var selectors = []string{"subject", "region", "context", "from", "to"}
+var selectors = []string{"subject", "region", "context", "label", "from", "to"}
 
 func selection(q api.AuditQuery, challenge string) evidence.Selection {
 	return evidence.Selection{
-		Subject: q.Subject, Region: q.Region, Context: q.Context, From: q.From, To: q.To, After: q.After, Challenges: strings.Fields(challenge),
+		Subject: q.Subject, Region: q.Region, Context: q.Context, Label: q.Label, From: q.From, To: q.To, After: q.After, Challenges: strings.Fields(challenge),
 	}
 }
 
@@ -98,6 +98,7 @@ func describeSelection(s evidence.Selection) (text string) {
 	add(s.Subject != "", ", of the subject %q", s.Subject)
 	add(s.Region != "", ", about the region %q", s.Region)
 	add(s.Context != "", ", with the context %q", s.Context)
+	add(s.Label != "", ", of the servers while they had the label %q", s.Label)
 	add(!s.From.IsZero(), ", from %s", timeCell(s.From))
 	add(!s.To.IsZero(), ", before %s", timeCell(s.To))
 	add(s.After != 0, ", after verdict %d", s.After)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -61,6 +63,16 @@ A file has up to 100,000 servers. If the result is unknown, it is safe to enrol 
 			})
 		}),
 	}
+}
+
+// labelFlag refuses an empty value, which would show one customer everyone's servers.
+func labelFlag(flags *pflag.FlagSet, label *string, usage string) {
+	flags.Func("label", usage, func(text string) error {
+		if *label = text; text == "" {
+			return errors.New("leave it out for all servers")
+		}
+		return nil
+	})
 }
 
 // placementFlags are what a tenant says of a server.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,7 @@ import (
 )
 
 func (a *app) fleetNotifyCommand() *cobra.Command {
-	var cursorFile, secretFile string
+	var cursorFile, secretFile, label string
 	var fromNow bool
 	command := &cobra.Command{
 		Use:   "notify URL --cursor FILE",
@@ -53,6 +54,11 @@ after that, so a change can arrive twice, with the same id. It logs JSON to stan
 			defer flush()
 			save := func(cursor string) error { return keyfile.Write(cursorFile, []byte(cursor+"\n")) }
 			sender := &webhook.Sender{Read: service.FleetChanges, URL: args[0], Secret: secret, Save: save, Log: log}
+			if label != "" {
+				sender.Read = func(ctx context.Context, after string) (api.StateChanges, error) {
+					return service.FleetChangesOf(ctx, label, after)
+				}
+			}
 			if err := sender.Run(cmd.Context(), cursor); cmd.Context().Err() == nil {
 				return err
 			}
@@ -63,6 +69,7 @@ after that, so a change can arrive twice, with the same id. It logs JSON to stan
 	flags.StringVar(&cursorFile, "cursor", "", "the `FILE` that says how far the changes have been posted; it is made if missing")
 	flags.StringVar(&secretFile, "secret-file", "", "file of the secret that signs the posts, in base64 (or $REGIONCHECK_WEBHOOK_SECRET)")
 	flags.BoolVar(&fromNow, "from-now", false, "without a saved cursor, skip the changes so far")
+	labelFlag(flags, &label, "post only the changes of the servers with this label, and name no other")
 	needFlags(command, "cursor")
 	return command
 }

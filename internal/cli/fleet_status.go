@@ -40,7 +40,8 @@ The exit code is 3 if a server that was asked about needs attention.`,
 		Args: cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
 			read := service.FleetStatus
-			if query == (api.FleetQuery{}) && !a.json {
+			overview := query == api.FleetQuery{Label: query.Label}
+			if overview && !a.json {
 				read = overviewFrom(service)
 			}
 			status, err := read(cmd.Context(), query)
@@ -54,7 +55,7 @@ The exit code is 3 if a server that was asked about needs attention.`,
 				}
 			}
 			err = a.print(cmd, status, func(w io.Writer) {
-				if query != (api.FleetQuery{}) {
+				if !overview {
 					writeServers(w, status.Servers)
 				} else if writeSites(w, &status); len(flagged) > 0 {
 					fmt.Fprintf(w, "\nNeeding attention: %d\n", status.Flagged)
@@ -71,6 +72,7 @@ The exit code is 3 if a server that was asked about needs attention.`,
 		}),
 	}
 	flags := command.Flags()
+	labelFlag(flags, &query.Label, "show only the servers with this label")
 	flags.StringVar(&query.Site, "site", "", "list this site's servers")
 	flags.StringVar((*string)(&query.State), "state", "", "list the servers in this state")
 	flags.BoolVar(&query.Flagged, "flagged", false, "list the servers that need attention")
@@ -82,7 +84,7 @@ func overviewFrom(service *client.Client) func(context.Context, api.FleetQuery) 
 	return func(ctx context.Context, all api.FleetQuery) (api.FleetStatus, error) {
 		status, err := service.FleetStatusPage(ctx, all)
 		if problem, refused := errors.AsType[*api.Problem](err); refused && problem.Code == api.CodeTooLarge {
-			return service.FleetStatusPage(ctx, api.FleetQuery{Flagged: true, Limit: shownFlagged})
+			return service.FleetStatusPage(ctx, api.FleetQuery{Label: all.Label, Flagged: true, Limit: shownFlagged})
 		}
 		return status, err
 	}

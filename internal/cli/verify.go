@@ -174,6 +174,8 @@ func writeCompleteness(w io.Writer, c *evidence.Completeness, selected *evidence
 	}
 	switch {
 	case c.Erased <= selected.After:
+	case selected.Label != "":
+		fmt.Fprintln(w, "EXCEPT those of any server that the tenant has erased, which a statement shows as "+api.ErasedServer+".")
 	case selected.Subject != "":
 		fmt.Fprintf(w, "EXCEPT any up to verdict %d: the tenant erased this subject.\n", c.Erased)
 	default:

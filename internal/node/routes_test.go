@@ -22,12 +22,14 @@ func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {
 		Paths map[string]map[string]struct{ Security []map[string][]string }
 	}
 	require.NoError(t, yaml.Unmarshal([]byte(api.OpenAPI), &document))
-	described := map[string]api.Scope{}
+	described, forCustomers := map[string]api.Scope{}, []string{}
 	for path, operations := range document.Paths {
 		for method, operation := range operations {
 			scope := web.Public
 			for _, security := range operation.Security {
-				if scopes, keyed := security["apiKey"]; len(scopes) > 0 {
+				if scopes, keyed := security["apiKey"]; len(scopes) > 0 && scopes[0] == string(api.ScopeCustomer) {
+					forCustomers = append(forCustomers, strings.ToUpper(method)+" "+path)
+				} else if len(scopes) > 0 {
 					scope = api.Scope(scopes[0])
 				} else if keyed {
 					scope = web.AnyKey
@@ -46,7 +48,9 @@ func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {
 	s, err := (&node{metrics: prometheus.NewRegistry()}).newSupervisor(t.Context(), &parts{turns: turns, ledger: datedLedger{unconnected, roster.New(roster.Config{}).NoLater}})
 	require.NoError(t, err)
 	defer s.listener.Close()
-	mounted := s.routes(ended).Routes()
+	router := s.routes(ended)
+	assert.ElementsMatch(t, forCustomers, router.CustomersRoutes())
+	mounted := router.Routes()
 	for pattern := range mounted {
 		// The console's pages and data are no part of the API.
 		if strings.Contains(pattern, "/console") {

@@ -157,9 +157,9 @@ func (w *worker) routes(p *parts) (*web.Router, []func(context.Context)) {
 	}
 	router := web.NewRouter(p.catalog)
 	router.Log = w.Log
-	audit.Mount(router, audit.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring})
 	servers := watch.New(watch.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Log: w.Log})
 	servers.Mount(router)
+	audit.Mount(router, audit.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Labels: servers})
 	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, DateMs: w.dateMs, Forget: servers.Forget, WatchedSince: servers.WatchedSince, Erased: servers.Erased, Log: w.Log}
 	removals.Mount(router)
 	admin.MountRegions(router, admin.Config{Catalog: p.catalog, Program: program, Log: w.Log})

@@ -65,6 +65,8 @@ type APIKey struct {
 	// Regions and Expires are as in api.NewAPIKey. They need cluster version 2, since release 0.5.1 would ignore them.
 	Regions []string  `json:"regions,omitzero"`
 	Expires time.Time `json:"expires,omitzero"`
+	// ServerLabel is as in api.NewAPIKey. It needs cluster version 4, since release 0.7.0 would ignore it.
+	ServerLabel string `json:"server_label,omitzero"`
 	// Expired is set once that time has come, so that clocks which go back do not bring the key back.
 	Expired bool `json:"expired,omitzero"`
 }

@@ -22,6 +22,10 @@ func ExtractPage(manifest api.ManifestClaims, found []ledger.Saved, keys *keyrin
 		manifest.Count++
 		manifest.Digest = chain.Digest(manifest.Digest, stored.Chain)
 	}
-	page.Manifest, err = sign(&manifest, api.ManifestType, keys)
+	kind := api.ManifestType
+	if manifest.Label != "" {
+		kind = api.LabelManifestType
+	}
+	page.Manifest, err = sign(&manifest, kind, keys)
 	return page, err
 }

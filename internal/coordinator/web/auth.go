@@ -42,8 +42,8 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 		return nil, err
 	}
 	request := &Request{Request: r, Key: key, KeyHash: hash, Tenant: key.Tenant, catalog: rt.catalog, secret: secret}
-	if scope != AnyKey && !request.Allows(scope) {
-		return nil, api.Refuse(api.CodeForbidden, "the API key lacks the scope %q", scope)
+	if err := rt.checkScope(request, scope); err != nil {
+		return nil, err
 	}
 	named := r.Header.Get(api.TenantHeader)
 	if named == "" && r.Header.Values(api.TenantHeader) != nil && request.Allows(api.ScopeAdmin) { // It would act for all tenants.

@@ -118,6 +118,7 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Kept
 		e.sent = failure == nil
 		return failure
 	}
+	rt.OpenToCustomers(worker.CustomersRoutes()...)
 	for pattern, scope := range worker.routes {
 		rt.add(pattern, route{scope: scope, pool: open, forwarded: true, handle: forward})
 	}

@@ -37,7 +37,9 @@ const (
 
 // limits are shared by all of a router's requests.
 type limits struct {
-	transit *fair.Pool
+	// customers has the number of open requests of each tenant and label.
+	customers sync.Map
+	transit   *fair.Pool
 	// turns share the worker among tenants. They are nil in the process that forwards to it.
 	turns   *fair.Turns
 	large   queues
@@ -143,7 +145,12 @@ func (e *exchange) unlessEvicted(do func()) error {
 // admit counts the request against its key's tenant, and waits until it may run.
 func (r *Request) admit(forwarded bool) error {
 	e := r.exchange
-	known, _ := e.limits.tenants.LoadOrStore(r.Key.Tenant, &tenant{pace: rate.NewLimiter(besideChecks, besideChecks)})
+	if r.Held() {
+		if err := r.admitCustomer(); err != nil {
+			return err
+		}
+	}
+	known, _ := e.limits.tenants.LoadOrStore(r.share(), &tenant{pace: rate.NewLimiter(besideChecks, besideChecks)})
 	switch e.tenant = known.(*tenant); {
 	case e.tenant.open.Add(1) > maxOpen && (forwarded || r.Key.Tenant != ""):
 		return overloaded("a tenant may have %d requests open at a coordinator, apart from checks", maxOpen)
@@ -158,7 +165,7 @@ func (r *Request) admit(forwarded bool) error {
 func (r *Request) takeTurn() (err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), turnWait)
 	defer cancel()
-	if r.exchange.endTurn, err = r.exchange.limits.turns.Take(ctx, r.Key.Tenant); err != nil {
+	if r.exchange.endTurn, err = r.exchange.limits.turns.Take(ctx, r.share()); err != nil {
 		return overloaded("this tenant's other requests have used its share of the coordinator, and checks come first")
 	}
 	return nil

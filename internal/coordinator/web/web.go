@@ -43,6 +43,8 @@ type Router struct {
 	routes  map[string]api.Scope
 	limits  *limits
 	streams streams
+	// forCustomers has the patterns that a key which is held to a label may use.
+	forCustomers map[string]bool
 }
 
 // Request is a request whose key allows its route.
@@ -76,6 +78,7 @@ type Request struct {
 // NewRouter returns a router with no routes.
 func NewRouter(c *catalog.Catalog) *Router {
 	rt := &Router{Log: slog.Default(), mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
+	rt.forCustomers = map[string]bool{}
 	rt.AfterChange = func(context.Context) error { return nil }
 	rt.streams.open = semaphore.NewWeighted(allStreams)
 	rt.streams.ending, rt.streams.end = context.WithCancel(context.Background())
@@ -176,7 +179,7 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 	r.exchange, r.catalog, r.log = e, rt.catalog, rt.Log
 	defer r.cleanUp()
 	if to.scope != Public {
-		err = e.holdFor(to.pool, "tenant "+r.Key.Tenant)
+		err = e.holdFor(to.pool, "tenant "+r.share())
 	}
 	if err == nil { // It may wait for the ledger, and so must not hold a turn that all operators share.
 		err = r.recordReading(to)

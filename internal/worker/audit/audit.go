@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -34,6 +35,7 @@ type Config struct {
 	Ledger  Ledger
 	Catalog *catalog.Catalog
 	Keys    *keyring.Ring
+	Labels  Labels
 }
 
 type service struct {
@@ -61,12 +63,21 @@ func Mount(router *web.Router, config Config) {
 	router.JSON("GET /v1/audit/set-aside", api.ScopeAudit, s.setAside)
 	router.JSON("GET /v1/audit/listings/{id}", api.ScopeAudit, s.listing)
 	router.Stream("GET /v1/audit/regions/{hash}", api.ScopeAudit, s.shape)
+	router.OpenToCustomers("GET /v1/verdicts/{challenge}", "GET /v1/audit/extract", "GET /v1/audit/extract/next")
+	// These have only hashes and the log's length, and the positions and borders that a verdict names.
+	router.OpenToCustomers("GET /v1/audit/head", "GET /v1/audit/checkpoint", "GET /v1/audit/frontier", "GET /v1/audit/inclusions", "GET /v1/audit/consistency",
+		"GET /v1/audit/listings/{id}", "GET /v1/audit/regions/{hash}")
 }
 
 func (s *service) find(r *web.Request) (any, error) {
 	saved, err := Named(r.Context(), s.Ledger, r)
 	if err != nil {
 		return nil, err
+	}
+	if r.Held() {
+		if own, err := s.Labels.HasLabel(r.Context(), saved, r.Key.ServerLabel); err != nil || !own {
+			return nil, cmp.Or(err, noVerdict(saved.ID))
+		}
 	}
 	return verdict.Of(saved, nil, s.Keys, true)
 }

@@ -29,6 +29,9 @@ func (s *service) prove(r *web.Request, query ledger.ProofQuery) (proofs ledger.
 }
 
 func (s *service) checkpoint(r *web.Request) (any, error) {
+	if r.Held() && r.URL.Query().Has("up_to") { // It would date any verdict.
+		return nil, r.RefuseHeld()
+	}
 	head, err := s.readHead(r)
 	if err == nil && r.URL.Query().Has("up_to") {
 		head, err = s.earlierHead(r, head)

@@ -23,14 +23,21 @@ type Filter struct {
 	Context, Region, Outcome string
 	// Among are the regions that the caller may read.
 	Among []string
+	// Only, if set, must keep a verdict too.
+	Only func(ledger.Saved) (bool, error)
 }
 
 func (f Filter) keepsAll() bool {
-	return f.Context == "" && f.Region == "" && f.Outcome == "" && len(f.Among) == 0
+	return f.Context == "" && f.Region == "" && f.Outcome == "" && len(f.Among) == 0 && f.Only == nil
 }
 
 // Keeps reports whether the verdict passes.
 func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
+	if f.Only != nil {
+		if kept, err := f.Only(saved); err != nil || !kept {
+			return false, err
+		}
+	}
 	// A record holds its context and its region as they are, so most need no decoding.
 	has := func(text string) bool { return bytes.Contains(saved.Body, []byte(text)) }
 	if f.keepsAll() || !has(f.Context) || !has(f.Region) || len(f.Among) > 0 && !slices.ContainsFunc(f.Among, has) {

@@ -11,7 +11,8 @@ import (
 // account adds up one day of one version of a server. Its size does not depend on how often the server is checked, or changes state.
 type account struct {
 	// FromMs is when it begins. 0.2.0 did not keep it, and had one account for all of an enrolment's versions.
-	FromMs    int64    `json:"from_ms,omitzero"`
+	FromMs int64 `json:"from_ms,omitzero"`
+	// Labels are as accountLabels gives them.
 	Labels    []string `json:"labels,omitzero"`
 	Spells    []spell  `json:"spans"`
 	Checks    int      `json:"checks,omitzero"`

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 	"unique"
 
@@ -54,6 +55,9 @@ type site struct {
 	servers      []*server
 	// stampHashes has one for each server. Going through them is far quicker than through the servers, which are all over the heap.
 	stampHashes []uint32
+	// byLabel is made when a label is first asked for.
+	byLabel  map[string][]int32
+	indexing sync.Once
 }
 
 var stampSeed = maphash.MakeSeed()

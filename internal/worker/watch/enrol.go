@@ -101,7 +101,7 @@ func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) 
 
 func (s *Service) patchServer(r *web.Request) (any, error) {
 	var edit api.ServerChange
-	if err := r.Decode(&edit, api.MaxCheckBytes); err != nil {
+	if err := r.Decode(&edit, api.MaxServerChangeBytes); err != nil {
 		return nil, err
 	}
 	if edit.Key != "" {

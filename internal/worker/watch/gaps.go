@@ -48,7 +48,7 @@ type absence struct {
 func (s *server) owner() [2]string { return [2]string{s.Name, s.ErasedAs} }
 
 // editsOf compares each version of a server with the one before it, in rows that gapsOf has numbered.
-func editsOf(rows []*row, from time.Time) (edits []api.Edit, absences map[[2]string][]*absence) {
+func editsOf(rows []*row, heldTo string, from time.Time) (edits []api.Edit, absences map[[2]string][]*absence) {
 	var before *part
 	absences = map[[2]string][]*absence{}
 	for i, r := range rows {
@@ -60,7 +60,9 @@ func editsOf(rows []*row, from time.Time) (edits []api.Edit, absences map[[2]str
 				absences[p.of.owner()] = []*absence{{row: r, back: p.of.Began.Number, first: p}}
 			}
 			if before != nil && before.version != p.version {
-				edits = append(edits, api.Edit{Server: r.Name, Number: r.Number, At: instant(p.fromMs), Changed: changes(before.of, p.of)})
+				if changed, shown := ownChanges(before.of, p.of, heldTo); shown {
+					edits = append(edits, api.Edit{Server: r.Name, Number: r.Number, At: instant(p.fromMs), Changed: changed})
+				}
 				if before.of != nil && p.of != nil && before.of.Ended != p.of.Began {
 					absences[p.of.owner()] = append(absences[p.of.owner()], &absence{row: r, before: before.of, back: p.of.Began.Number})
 				}
@@ -73,8 +75,8 @@ func editsOf(rows []*row, from time.Time) (edits []api.Edit, absences map[[2]str
 
 // listEdits gives a statement its servers' edits, the earliest first. Those that were made in a gap begin versions of
 // which it has no account, so they are read from the former servers.
-func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row, sinceMs int64) (err error) {
-	edits, absences := editsOf(rows, statement.WatchedFrom)
+func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row, heldTo string, sinceMs int64) (err error) {
+	edits, absences := editsOf(rows, heldTo, statement.WatchedFrom)
 	keepEarliest := func() {
 		slices.SortStableFunc(edits, func(a, b api.Edit) int { return a.At.Compare(b.At) })
 		more := max(0, len(edits)-api.MaxEdits)
@@ -91,7 +93,8 @@ func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows 
 			if number := version.Began.Number; number < a.before.Ended.Number || number >= a.back || number == 0 {
 				continue
 			}
-			changed := slices.DeleteFunc(changes(a.before, version), func(name string) bool { return name == api.EditReturn })
+			changed, _ := ownChanges(a.before, version, heldTo)
+			changed = slices.DeleteFunc(changed, func(name string) bool { return name == api.EditReturn })
 			if a.before = version; len(changed) > 0 || version.ErasedAs != "" {
 				edits = append(edits, api.Edit{Server: a.row.Name, Number: a.row.Number, At: instant(version.Began.AtMs), Changed: changed})
 			}
@@ -136,6 +139,8 @@ func firstReturns(absences map[[2]string][]*absence) (edits []api.Edit) {
 	return edits
 }
 
+const editLabels = "labels"
+
 // changes names the settings in which two versions differ. It gives no values, since a label may name another customer.
 func changes(old, next *server) (names []string) {
 	if next == nil || next.ErasedAs != "" {
@@ -154,7 +159,7 @@ func changes(old, next *server) (names []string) {
 		{"data", old.Data != next.Data},
 		{"interval", old.IntervalSeconds != next.IntervalSeconds},
 		{"expect_address", !slices.Equal(old.ExpectAddress, next.ExpectAddress)},
-		{"labels", !slices.Equal(old.Labels, next.Labels)},
+		{editLabels, !slices.Equal(old.Labels, next.Labels)},
 	} {
 		if setting.changed {
 			names = append(names, setting.name)

@@ -50,7 +50,8 @@ func (s *Service) answers(ctx context.Context, search labelSearch, stored *packe
 	var indexed partList
 	if d.Parts.IndexParts > 0 {
 		indexed, err = d.Parts.partsWith(ctx, s.Catalog, search.label)
-	} else {
+	}
+	if err == nil && len(indexed) == 0 && (d.Parts.IndexParts == 0 || d.Parts.LongLists) {
 		err = s.loadAccounts(ctx, d, search.label)
 	}
 	if errors.Is(err, errOvertaken) { // Nothing replaces a day.

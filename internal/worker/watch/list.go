@@ -51,14 +51,34 @@ type step struct {
 // take saves a step, and keeps the version that it ends.
 func (p *plan) take(tx *catalog.Tx, tenant string, each step) {
 	id := scoped(tenant, each.Name)
-	if old, found := servers.Get(tx.Snapshot(), id); found {
+	old, found := servers.Get(tx.Snapshot(), id)
+	if found {
 		formerServers.Put(tx, formerID(tenant, p.Mark.AtMs, old.version()), *p.ended(old, each.Next))
 	}
 	if each.Next == nil {
 		servers.Delete(tx, id)
 	} else {
 		servers.Put(tx, id, *each.Next)
+		storeList(tx, tenant, old, each.Next)
 	}
+}
+
+// weight is how many servers a step counts for in its part.
+func (each step) weight(snapshot *catalog.Snapshot, tenant string) int {
+	old, _ := servers.Get(snapshot, scoped(tenant, each.Name))
+	return 1 + longBytes(old, each.Next)/longBytesInServer
+}
+
+// isShort reports whether one part holds the plan.
+func (p *plan) isShort(snapshot *catalog.Snapshot, tenant string) bool {
+	taken := 0
+	for _, each := range p.Steps {
+		if taken >= partSize {
+			return false
+		}
+		taken += each.weight(snapshot, tenant)
+	}
+	return true
 }
 
 // ended returns a version as it is kept once the plan has replaced it with next, which may be nil.
@@ -78,7 +98,7 @@ func (p *plan) hasTaken(snapshot *catalog.Snapshot, tenant string, each step) bo
 
 // save saves the plan: in one part if it is short, and otherwise so that it will be finished.
 func (p *plan) save(tx *catalog.Tx, tenant string) error {
-	if len(p.Steps) <= partSize {
+	if p.isShort(tx.Snapshot(), tenant) {
 		for _, each := range p.Steps {
 			p.take(tx, tenant, each)
 		}
@@ -95,15 +115,18 @@ func (p *plan) save(tx *catalog.Tx, tenant string) error {
 
 // finish takes the steps that are left.
 func (p *plan) finish(tx *catalog.Tx, tenant string) {
-	taken := 0
+	taken := partSize
 	for _, each := range p.Steps {
 		if p.hasTaken(tx.Snapshot(), tenant, each) {
 			continue
 		}
-		if taken++; taken%partSize == 1 && tx.Writes() {
-			watchers.Put(tx, tenant, struct{}{})
-			tx.Cut()
+		if taken >= partSize {
+			if taken = 0; tx.Writes() {
+				watchers.Put(tx, tenant, struct{}{})
+				tx.Cut()
+			}
 		}
+		taken += each.weight(tx.Snapshot(), tenant)
 		p.take(tx, tenant, each)
 	}
 	plans.Delete(tx, tenant)

@@ -17,9 +17,13 @@ func (s *Service) getMetrics(w http.ResponseWriter, r *web.Request) error {
 	if err := r.NeedTenant(); err != nil {
 		return err
 	}
+	label, err := r.Label(r.URL.Query())
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), followWait)
 	defer cancel()
-	taken, err := s.censusOf(ctx, r.Tenant)
+	taken, err := s.censusFor(ctx, r.Tenant, label)
 	if err != nil {
 		return err
 	}

@@ -216,7 +216,7 @@ func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
 		m.Wait(f.Today.FromMs)
 	}
 	if a == nil {
-		a = &account{FromMs: max(m.AtMs, f.CountedMs), Labels: s.Labels}
+		a = &account{FromMs: max(m.AtMs, f.CountedMs), Labels: accountLabels(s.Labels)}
 		if f.Today.Rules == measuringRules {
 			a.Measured = new(measured)
 		}

@@ -50,7 +50,9 @@ type rig struct {
 	uptimeRecorder ticker
 	// tenant has every scope of cobalt, other of another tenant, and stranger no API key.
 	tenant, other, stranger *client.Client
-	keys                    map[string]*sig.Signer
+	// acme is held to that label.
+	acme *client.Client
+	keys map[string]*sig.Signer
 
 	nowMs     atomic.Int64
 	epoch     uint64
@@ -98,6 +100,7 @@ func newRigOn(tb testing.TB, store *catalogtest.Store) *rig {
 		for _, tenant := range []string{cobalt, "other"} {
 			catalog.APIKeys.Put(tx, catalog.HashSecret(tenant), catalog.APIKey{Tenant: tenant, Scopes: []api.Scope{api.ScopeFleet, api.ScopeAudit}})
 		}
+		catalog.APIKeys.Put(tx, catalog.HashSecret("acme"), catalog.APIKey{Tenant: cobalt, Scopes: []api.Scope{api.ScopeCustomer}, ServerLabel: "acme"})
 		return nil
 	}))
 	router := web.NewRouter(r.Catalog)
@@ -114,6 +117,7 @@ func newRigOn(tb testing.TB, store *catalogtest.Store) *rig {
 		return c
 	}
 	r.tenant, r.other, r.stranger = connect(cobalt), connect("other"), connect("")
+	r.acme = connect("acme")
 	return r
 }
 
@@ -131,6 +135,10 @@ func (s *Service) status(ctx context.Context, tenant string) (*api.FleetStatus, 
 		return nil, err
 	}
 	return s.statusIn(taken, api.FleetQuery{Limit: api.LargeFleet})
+}
+
+func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, toMs int64) (*api.Statement, error) {
+	return s.statementFor(ctx, tenant, label, false, fromMs, toMs)
 }
 
 func tableOf[T any, V compact.Value[T]](values map[string]V) compact.Table[T, V] {

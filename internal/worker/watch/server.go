@@ -137,9 +137,14 @@ func checkServer(tx *catalog.Tx, tenant string, s *api.Server) error {
 }
 
 // checkLabels also puts them in order, each once.
-func checkLabels(p *api.Placement) error {
+func checkLabels(tx *catalog.Tx, p *api.Placement) error {
 	if p.Labels = slices.Compact(slices.Sorted(slices.Values(p.Labels))); len(p.Labels) > api.MaxLabels {
-		return api.Refuse(api.CodeBadRequest, "a server can have %d labels", api.MaxLabels)
+		return api.Refuse(api.CodeBadRequest, "a server can have %d labels, and this one has %d", api.MaxLabels, len(p.Labels))
+	}
+	if isLong(p.Labels) {
+		if err := longLists.Require(tx.Version()); err != nil {
+			return err
+		}
 	}
 	for _, label := range p.Labels {
 		if err := catalog.CheckName("the label", label); err != nil {
@@ -160,7 +165,7 @@ func checkPlacement(tx *catalog.Tx, tenant string, p *api.Placement) error {
 		return api.Refuse(api.CodeBadRequest, "the position %v,%v needs a latitude from -90 to 90 and a longitude from -180 to 180",
 			p.Position.Lat, p.Position.Lon)
 	}
-	if err := checkLabels(p); err != nil {
+	if err := checkLabels(tx, p); err != nil {
 		return err
 	}
 	if _, err := p.ExpectAddress.Prefixes(); err != nil {

@@ -29,13 +29,11 @@ func (s *Service) getStatement(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	label := values.Get("label")
-	if values.Has("label") {
-		if err := catalog.CheckName("the label", label); err != nil {
-			return nil, err
-		}
-		values.Del("label")
+	label, err := r.Label(values)
+	if err != nil {
+		return nil, err
 	}
+	values.Del("label")
 	nowMs := s.Ledger.NowMs()
 	fromMs, toMs, err := periodOf(values, nowMs)
 	switch {
@@ -46,7 +44,7 @@ func (s *Service) getStatement(r *web.Request) (any, error) {
 	case toMs-fromMs > api.MaxStatementDays*dayMs:
 		return nil, api.Refuse(api.CodeTooLarge, "a statement covers at most %d days", api.MaxStatementDays)
 	}
-	statement, err := s.statement(r.Context(), r.Tenant, label, fromMs, toMs)
+	statement, err := s.statementFor(r.Context(), r.Tenant, label, r.Held(), fromMs, toMs)
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +75,8 @@ func periodOf(values url.Values, nowMs int64) (fromMs, toMs int64, err error) {
 	return fromMs, toMs, nil
 }
 
-// statement adds up the days between two dates. One that ends today is brought up to the moment of the read.
-func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, toMs int64) (*api.Statement, error) {
+// statementFor adds up the days between two dates. One that ends today is brought up to the moment of the read. It is held if a customer asks.
+func (s *Service) statementFor(ctx context.Context, tenant, label string, held bool, fromMs, toMs int64) (*api.Statement, error) {
 	b, err := s.basisOf(ctx, tenant, label, span{fromMs, toMs})
 	if err != nil {
 		return nil, err
@@ -95,6 +93,7 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 		toMs = days.DateOf(today.ToMs)
 	}
 	sum := newTotal(label, days, span{fromMs, toMs})
+	sum.held = held
 	if err := s.addUp(ctx, tenant, sum, pages, today); err != nil {
 		return nil, err
 	}
@@ -114,7 +113,11 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 	statement, rows := sum.statement(func(name string) uint64 { return max(head.Expired, erased(name)) })
 	statement.Issuer, statement.Version, statement.Tenant, statement.Label = api.Issuer, api.StatementVersion, tenant, label
 	statement.From, statement.To, statement.SignedAt = instant(fromMs), instant(toMs), instant(head.TimeMs)
-	if err := s.listEdits(ctx, statement, rows, pages[0].FromMs); err != nil {
+	heldTo := ""
+	if held {
+		heldTo, statement.Erased = label, 0 // They may be of anyone's servers.
+	}
+	if err := s.listEdits(ctx, statement, rows, heldTo, pages[0].FromMs); err != nil {
 		return nil, err
 	}
 	sum.date(statement)
@@ -182,18 +185,19 @@ func (s *Service) storedDay(ctx context.Context, id, label string) (*day, error)
 	return d, err
 }
 
-// loadAccounts reads those of a day's parts that have a label.
+// loadAccounts reads those of a day's accounts that have a label. One that has it in a long list is given just that label.
 func (s *Service) loadAccounts(ctx context.Context, d *day, label string) error {
-	numbers, err := d.Parts.partsWith(ctx, s.Catalog, label)
+	numbers, err := d.Parts.partsFor(ctx, s.Catalog, label)
 	if err != nil {
 		return err
 	}
 	var loaded atomic.Int64
+	tenant, _, _ := strings.Cut(d.Parts.Prefix, "/")
 	return d.Parts.read(ctx, s.Catalog, numbers, func() func(string, []byte) error {
 		load := d.Accounts.Loader()
 		return func(version string, record []byte) error {
-			var labels labelsOfAccount
-			if err := compact.Decode(record, &labels); err != nil || !labels.have(label) {
+			record, err := s.ifLabelled(ctx, tenant, label, record)
+			if record == nil {
 				return err
 			}
 			if loaded.Add(1) > 2*int64(s.reportRows) {
@@ -202,6 +206,28 @@ func (s *Service) loadAccounts(ctx context.Context, d *day, label string) error 
 			return load(version, record)
 		}
 	})
+}
+
+// ifLabelled returns an account's record as loadAccounts wants it, or nil.
+func (s *Service) ifLabelled(ctx context.Context, tenant, label string, record []byte) ([]byte, error) {
+	var labels labelsOfAccount
+	switch err := compact.Decode(record, &labels); {
+	case err != nil:
+		return nil, err
+	case labels.have(label):
+		return record, nil
+	case len(labels) != 2 || labels[0] != longList:
+		return nil, nil
+	}
+	if has, err := s.listHas(ctx, scoped(tenant, labels[1]), label); !has {
+		return nil, err
+	}
+	var a account
+	if err := compact.Decode(record, &a); err != nil {
+		return nil, err
+	}
+	a.Labels = []string{label}
+	return compact.Encode(&a), nil
 }
 
 func (s *Service) tooManyVersions() error {

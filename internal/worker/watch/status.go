@@ -15,7 +15,7 @@ import (
 )
 
 func (s *Service) getStatus(r *web.Request) (any, error) {
-	values, err := r.Query("site", "state", "flagged", "after", "limit")
+	values, err := r.Query("site", "state", "flagged", "after", "limit", "label")
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +23,11 @@ func (s *Service) getStatus(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	taken, err := s.censusOf(r.Context(), r.Tenant)
+	label, err := r.Label(values)
+	if err != nil {
+		return nil, err
+	}
+	taken, err := s.censusFor(r.Context(), r.Tenant, label)
 	if err != nil {
 		return nil, err
 	}

@@ -56,6 +56,9 @@ func (s *Service) postToken(r *web.Request) (any, error) {
 			}
 		}
 		if token.Placement != nil {
+			if isLong(token.Placement.Labels) {
+				return nil, api.Refuse(api.CodeBadRequest, "a token can give %d labels: enrol a server with more from a file", api.FewLabels)
+			}
 			if err := cmp.Or(checkPlacement(tx, r.Tenant, token.Placement), checkTokenLabels(tx.Snapshot(), r.Tenant, token.Placement.Labels)); err != nil {
 				return nil, err
 			}

@@ -14,7 +14,9 @@ import (
 
 // total adds up the pages of a statement, which it is given in order. It works in steady time, and date then labels the result.
 type total struct {
-	label    string
+	label string
+	// held says that it is for a key which is held to the label.
+	held     bool
 	calendar *calendar
 	// dates are those of the period, and pages the ones so far.
 	dates span
@@ -179,7 +181,7 @@ func (t *total) statement(gone func(name string) uint64) (*api.Statement, []*row
 	// Incidents get up to half of the citations, and the rest are spread evenly over the servers.
 	room := api.MaxCited
 	cite := func(c state.Citation, of *row, may bool) string {
-		if !may || c.Seq <= gone(of.Name) || of.Name == api.ErasedServer {
+		if !may || c.Seq <= gone(of.Name) || of.Name == api.ErasedServer || !t.mayCite(of.Enrolment, c.Seq) {
 			return ""
 		}
 		room--

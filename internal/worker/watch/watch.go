@@ -79,6 +79,9 @@ type Service struct {
 	feedPages int
 	// largeFleet is api.LargeFleet.
 	largeFleet int
+	// mostLongLabels is api.MaxManyLabels.
+	mostLongLabels int
+	memberships    memberships
 }
 
 // New returns a service. Mount gives it routes, and Run must be running for them to be right.
@@ -88,7 +91,7 @@ func New(config Config) *Service {
 	})
 	return &Service{
 		Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
-		partRecords: 1000, stepBytes: 512 << 10, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet,
+		partRecords: 1000, stepBytes: 512 << 10, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet, mostLongLabels: api.MaxManyLabels,
 	}
 }
 
@@ -106,6 +109,7 @@ func (s *Service) Mount(router *web.Router) {
 	router.ForTenant("GET /v1/fleet/report", api.ScopeAudit, s.getReport)
 	router.ForTenant("GET /v1/fleet/statement", api.ScopeAudit, s.getStatement)
 	router.Stream("GET /v1/fleet/metrics", api.ScopeAudit, s.getMetrics)
+	router.OpenToCustomers("GET /v1/fleet/status", "GET /v1/fleet/changes", "GET /v1/fleet/statement", "GET /v1/fleet/metrics")
 	// An agent's credential is its join token, and then its own key.
 	router.JSON("POST /v1/agent/join", web.Public, s.postJoin)
 }
