@@ -95,16 +95,16 @@ func TestACustomerChecksItsOwnServersAndSeesNoOthers(t *testing.T) {
 	run(key, 0, "audit", "export", "own.jsonl", "--from", today)
 	assert.Contains(t, verify("own.jsonl"), `while they had the label "acme"`)
 	run(key, 0, "audit", "export", "own.csv", "--label", "acme")
-	seen := status + statement
+	assert.NotRegexp(t, others, status)
+	assert.NotRegexp(t, `\b(`+others+`)\b`, statement)
 	for _, name := range []string{"own.jsonl", "own.csv"} {
 		file, err := os.ReadFile(filepath.Join(dir, name))
 		require.NoError(t, err)
 		assert.Regexp(t, `\bown\b`, string(file))
 		assert.Regexp(t, `[",]shared[",]`, string(file))
-		seen += string(file)
+		assert.NotRegexp(t, `\b(`+others+`)\b`, string(file))
 		write("all-"+name, strings.Replace(string(file), `"label":"acme",`, "", 1))
 	}
-	assert.NotRegexp(t, `\b(`+others+`)\b`, seen)
 	run("", 3, "verify", "all-own.jsonl", "--lab", "--key", keys.AuditKey)
 
 	ask := func(pattern string) (int, string) {

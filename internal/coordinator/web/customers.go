@@ -30,10 +30,12 @@ func (rt *Router) checkScope(r *Request, scope api.Scope) error {
 	switch {
 	case r.Held() && !rt.forCustomers[r.Pattern]:
 		return r.RefuseHeld()
-	case !r.Held() && scope != AnyKey && !r.Allows(scope):
-		return api.Refuse(api.CodeForbidden, "the API key lacks the scope %q", scope)
+	case r.Held() || scope == AnyKey || r.Allows(scope):
+		return nil
+	case rt.forCustomers[r.Pattern]:
+		return api.Refuse(api.CodeForbidden, "the API key lacks the scope %q, and is no %s's", scope, api.ScopeCustomer)
 	}
-	return nil
+	return api.Refuse(api.CodeForbidden, "the API key lacks the scope %q", scope)
 }
 
 // Held reports whether the request's key is held to a label.

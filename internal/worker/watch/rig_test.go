@@ -137,7 +137,7 @@ func (s *Service) status(ctx context.Context, tenant string) (*api.FleetStatus, 
 	return s.statusIn(taken, api.FleetQuery{Limit: api.LargeFleet})
 }
 
-func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, toMs int64) (*api.Statement, error) {
+func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, toMs int64) (*api.Statement, error) { //nolint:unparam // as status
 	return s.statementFor(ctx, tenant, label, false, fromMs, toMs)
 }
 
