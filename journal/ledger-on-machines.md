@@ -71,3 +71,8 @@ f11909d6 and 0.7.0, each with its own client and admission, in the order of the 
 2. **Admission after that stop** took 14 s to return to the full rate. 1a5fa389 mends that in the simulation, and has not run on machines.
 3. **Catching up** took over 25 s in every run of the chain but the one whose rate had collapsed.
 4. **The machines.** A host's share moves from 24 to 77% between runs, which is more than most changes. Three pairs cannot rank two designs here.
+
+## Fifth set: why a half-idle follower falls behind
+
+The question, written before the runs: in the fourth set a hop of the chain carried 60 to 80 MB a second while both ends were half idle. Is that TCP's window, the limit on unsent bytes,
+the size of writes, the pace of catching up, or applying? One machine has no stolen time and no tunnel, so it cannot say. The same eight machines run each guess by itself, with every replica's queues and sockets logged.

@@ -37,7 +37,7 @@ func TestOnlyAQueueThatDropsMuchOverflows(t *testing.T) {
 }
 
 func TestAHeartbeatOvertakesABacklogOfEntries(t *testing.T) {
-	var c Conn
+	c := Conn{unsent: leastUnsent}
 	for range 100 {
 		c.Queue(Frame{Kind: KindAppend, Payload: make([]byte, 10_000)})
 	}

@@ -18,6 +18,7 @@ import (
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/pki/identity"
 )
 
 // A frame is a version (1), a kind (1), a request's number (8), the lengths of its marks (2)
@@ -130,7 +131,10 @@ type Conn struct {
 	queueMu sync.Mutex
 	// The backlog has saves and entries. All else overtakes them, so that heartbeats, votes and claims wait only for the socket.
 	urgent, backlog []Frame
-	queued          chan struct{} // wakes Drain
+	backlogBytes    int
+	// unsent bounds what waits in the socket, and what shares a write.
+	unsent int
+	queued chan struct{} // wakes Drain
 }
 
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
@@ -138,7 +142,7 @@ type Conn struct {
 func NewConn(conn net.Conn, patience time.Duration, known *version.Known) *Conn {
 	limitResending(conn)
 	return &Conn{
-		conn: conn, known: known, queued: make(chan struct{}, 1),
+		conn: conn, known: known, queued: make(chan struct{}, 1), unsent: leastUnsent,
 		reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record),
 	}
 }
@@ -230,16 +234,19 @@ func (c *Conn) Write(frames ...Frame) error {
 	if c.renewal.due(time.Now(), func() path { return pathOf(c.conn) }) {
 		renewBBR(c.conn)
 	}
-	for _, f := range frames {
-		// The buffer keeps its first error for Flush.
-		_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer(), c.known.Active()))
-		_, _ = c.buffer.Write(f.Payload)
-	}
-	return c.flush()
+	return c.endAfter(identity.Gather(c.conn, func() error {
+		for _, f := range frames {
+			// The buffer keeps its first error for Flush.
+			_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer(), c.known.Active()))
+			_, _ = c.buffer.Write(f.Payload)
+		}
+		return c.buffer.Flush()
+	}))
 }
 
-func (c *Conn) flush() error {
-	if err := c.buffer.Flush(); err != nil {
+// endAfter closes the connection if a write has failed.
+func (c *Conn) endAfter(err error) error {
+	if err != nil {
 		return errors.Join(err, HangUp(c.conn))
 	}
 	return nil
@@ -250,6 +257,7 @@ func (c *Conn) Queue(f Frame) {
 	c.queueMu.Lock()
 	if f.Kind.spreads() {
 		c.backlog = append(c.backlog, f)
+		c.backlogBytes += len(f.Payload)
 	} else {
 		c.urgent = append(c.urgent, f)
 	}
@@ -267,11 +275,21 @@ func (c *Conn) Queued() int {
 	return len(c.urgent) + len(c.backlog)
 }
 
+// allowUnsent sets that bound.
+func (c *Conn) allowUnsent(bytes int) {
+	c.queueMu.Lock()
+	defer c.queueMu.Unlock()
+	if bytes != c.unsent {
+		c.unsent = bytes
+		limitUnsent(c.conn, bytes)
+	}
+}
+
 // withdraw takes the backlog back.
 func (c *Conn) withdraw() (frames []Frame) {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
-	frames, c.backlog = c.backlog, nil
+	frames, c.backlog, c.backlogBytes = c.backlog, nil, 0
 	return frames
 }
 
@@ -281,14 +299,16 @@ func (c *Conn) dequeue(frames []Frame) []Frame {
 	defer c.queueMu.Unlock()
 	size := 0
 	take := func(queue []Frame) []Frame {
-		for ; len(queue) > 0 && size < mostUnsent; queue = queue[1:] {
+		for ; len(queue) > 0 && size < c.unsent; queue = queue[1:] {
 			frames, size = append(frames, queue[0]), size+len(queue[0].Payload)
 			queue[0] = Frame{}
 		}
 		return queue
 	}
 	c.urgent = take(c.urgent)
+	urgentBytes := size
 	c.backlog = take(c.backlog)
+	c.backlogBytes -= size - urgentBytes
 	return frames
 }
 

@@ -109,7 +109,7 @@ func (l *Link) dial(ctx context.Context) (*Conn, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = HangUp(raw) })
-	limitUnsent(raw)
+	limitUnsent(raw, leastUnsent)
 	conn := NewConn(raw, patience, &l.id.Version)
 	go conn.Drain(ctx)
 	return conn, nil
@@ -221,6 +221,21 @@ func (l *Link) Send(kind Kind, payload []byte) {
 		}
 		conn.Queue(f)
 	}
+}
+
+// Backlog returns the bytes of saves and entries that have yet to reach a socket.
+func (l *Link) Backlog() (bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session == nil {
+		return 0
+	}
+	for _, conn := range l.session.carriers() {
+		conn.queueMu.Lock()
+		bytes += conn.backlogBytes
+		conn.queueMu.Unlock()
+	}
+	return bytes
 }
 
 func (l *Link) current() (*session, error) {

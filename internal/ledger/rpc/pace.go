@@ -51,5 +51,5 @@ func (c *Conn) WritePaced(f Frame) error {
 			break
 		}
 	}
-	return c.flush()
+	return c.endAfter(c.buffer.Flush())
 }

@@ -21,8 +21,8 @@ func onSocket(conn net.Conn, f func(fd int)) {
 	}
 }
 
-func limitUnsent(conn net.Conn) {
-	onSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent) }) // it affects only speed
+func limitUnsent(conn net.Conn, bytes int) {
+	onSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) }) // it affects only speed
 }
 
 // limitResending ends a connection whose bytes stay unacknowledged for as long as a write may take. If only large packets are
@@ -60,7 +60,8 @@ func pathOf(conn net.Conn) (p path) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			p = path{
 				roundTrip: time.Duration(info.Rtt) * time.Microsecond, least: time.Duration(info.Min_rtt) * time.Microsecond,
-				unsent: info.Notsent_bytes > mostUnsent/4, delivered: info.Bytes_acked, resent: info.Bytes_retrans,
+				unsent: info.Notsent_bytes > leastUnsent/4, delivered: info.Bytes_acked, resent: info.Bytes_retrans,
+				cramped: time.Duration(info.Sndbuf_limited) * time.Microsecond,
 			}
 		}
 	})

@@ -8,7 +8,7 @@ func pathOf(net.Conn) path { return path{} }
 
 func renewBBR(net.Conn) {}
 
-func limitUnsent(net.Conn) {}
+func limitUnsent(net.Conn, int) {}
 
 func limitResending(net.Conn) {}
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"math/bits"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -9,7 +10,7 @@ import (
 
 // TCP sizes its window by the round trip that it has known. When a route grows from 1 ms to 100, a connection carries a
 // small part of what it did, for ten seconds or more, though a new one would carry it all. One connection is also bounded
-// by its buffer, which by default covers 300 ms of the peak. So when a link is held back in either way, it spreads its
+// by its buffer, which by default covers 40 ms of the peak. So when a link is held back in either way, it spreads its
 // saves and entries over several new connections until the route is short again. See journal/replication.md.
 const (
 	spreadOver = 8
@@ -20,8 +21,9 @@ const (
 	// spreadPause is the least time between two spreadings.
 	// Connections that are no longer used stay open for as long, for their last replies.
 	spreadPause = 10 * time.Second
-	// mostUnsent bounds what waits in a socket, so that a backlog stays where it can be overtaken, or moved to other connections.
-	mostUnsent = 16 << 10
+	// Little waits in a socket, so that a backlog stays where it can be overtaken, or moved to other connections. But the socket must
+	// not run dry while a busy machine wakes the writer. So it may hold up to a quarter of what it delivered between two looks.
+	leastUnsent, mostUnsent = 16 << 10, 1 << 20
 )
 
 // A path is what the kernel knows of a connection. It is zero where that is not known.
@@ -29,6 +31,8 @@ type path struct {
 	roundTrip, least  time.Duration
 	unsent            bool
 	delivered, resent uint64 // bytes in all
+	// cramped is for how long in all the size of its buffer has been the limit.
+	cramped time.Duration
 }
 
 // A watcher tells from regular looks at one connection's path whether it is held back. A link that is merely full has a
@@ -40,6 +44,8 @@ type watcher struct {
 	// grownAt is what had been delivered when the round trip grew, and grownFor counts the looks since.
 	grownAt  uint64
 	grownFor int
+	// crampedFor counts the looks in a row before which the buffer was mostly the limit, with no queue on the way.
+	crampedFor int
 }
 
 func (w *watcher) heldBack(p path, alone bool) bool {
@@ -50,8 +56,18 @@ func (w *watcher) heldBack(p path, alone bool) bool {
 	} else if w.grownAt, w.grownFor = p.delivered, 0; !p.unsent {
 		w.usual += (float64(p.delivered-last.delivered) - w.usual) / memory
 	}
+	if w.crampedFor++; p.cramped-last.cramped < watchEvery/2 || w.grownFor > 0 {
+		w.crampedFor = 0
+	}
 	slowed := w.grownFor > 1 && float64(p.delivered-w.grownAt) < lessBy*w.usual*float64(w.grownFor)
-	return p.unsent && last.unsent && (slowed || alone && p.least > longRoundTrip) // one look could catch a mere burst
+	// One look could catch a mere burst.
+	return p.unsent && last.unsent && (slowed || alone && p.least > longRoundTrip) || alone && w.crampedFor > 1 && !p.short()
+}
+
+// unsentAfter returns the bound on unsent bytes that follows a look. It is a power of two, and so seldom changes.
+func (w *watcher) unsentAfter(p path) int {
+	lately := (p.delivered - min(w.last.delivered, p.delivered)) / 4
+	return min(max(1<<bits.Len64(lately)/2, leastUnsent), mostUnsent)
 }
 
 func (p path) short() bool { return p.roundTrip < grownBy/2 }
@@ -80,7 +96,13 @@ func (l *Link) watchPath(ctx context.Context, s *session) {
 			return
 		case <-ticks:
 		}
-		p := l.path(append(spread, s.conn)[0].conn)
+		l.mu.Lock()
+		carriers := s.carriers()
+		l.mu.Unlock()
+		p := l.path(carriers[0].conn)
+		for _, conn := range carriers {
+			conn.allowUnsent(w.unsentAfter(p))
+		}
 		switch overflowed := l.Overflowed(spreadPause); {
 		case w.heldBack(p, spread == nil) && time.Since(spreadAt) > spreadPause && !overflowed:
 			spreadAt = time.Now()
@@ -134,7 +156,7 @@ func (l *Link) moveTo(s *session, spread []*Conn) {
 	defer l.mu.Unlock()
 	old := append([]*Conn{s.conn}, s.spread...)
 	s.spread = spread
-	s.congestion.last = l.path(s.carrier().conn)
+	s.congestion.last = l.path(s.carriers()[0].conn)
 	for _, conn := range old {
 		for _, f := range conn.withdraw() {
 			s.connFor(f.Kind).Queue(f)

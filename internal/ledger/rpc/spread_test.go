@@ -147,3 +147,43 @@ func TestTheKernelTellsOfAConnectionsPath(t *testing.T) {
 	conn.Queue(Frame{Payload: make([]byte, maxPayload)})
 	require.Eventually(t, func() bool { return pathOf(conn.conn).unsent }, time.Minute, time.Millisecond)
 }
+
+func TestAConnectionWhoseBufferIsTheLimitIsSpread(t *testing.T) {
+	const ms = time.Millisecond
+	held := func(roundTrip, least, cramped time.Duration) (held bool) {
+		var w watcher
+		p := path{roundTrip: roundTrip, least: least}
+		for range 10 {
+			p.cramped += cramped
+			held = w.heldBack(p, true) || held
+		}
+		return held
+	}
+	require.True(t, held(24*ms, 19*ms, 40*ms))
+	require.False(t, held(24*ms, 19*ms, 5*ms), "now and then")
+	require.False(t, held(200*ms, 19*ms, 40*ms), "its bytes are in a queue")
+}
+
+func TestASocketHoldsMoreUnsentOnlyWhileItDeliversMuch(t *testing.T) {
+	w := watcher{last: path{delivered: 1 << 30}}
+	after := func(bytes uint64) int { return w.unsentAfter(path{delivered: 1<<30 + bytes}) }
+	require.Equal(t, leastUnsent, after(60_000))
+	require.Equal(t, 512<<10, after(4_000_000))
+	require.Equal(t, mostUnsent, after(1<<30))
+}
+
+func TestALinkCountsItsBacklog(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	conn := NewConn(near, 0, new(version.Known))
+	link := &Link{session: &session{conn: conn}}
+	link.Send(KindPeer, make([]byte, 10))
+	for range 3 {
+		link.Send(KindAppend, make([]byte, leastUnsent))
+	}
+	require.Equal(t, 3*leastUnsent, link.Backlog())
+	conn.dequeue(nil)
+	require.Equal(t, 2*leastUnsent, link.Backlog())
+	conn.withdraw()
+	require.Zero(t, link.Backlog())
+}

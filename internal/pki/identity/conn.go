@@ -215,6 +215,8 @@ type watchedConn struct {
 	net.Conn
 	id     *Identity
 	closed atomic.Bool
+
+	gathering gathering
 }
 
 // processStart puts all connections' checks at the same instants, so an idle node wakes once.
