@@ -8,9 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// Under a heavy load the followers form a chain, in which every replica sends one copy. But one slow link then holds up
-// every save, and nothing shows which. So when saves are late the leader tries two branches. If saves go on, it keeps
-// them for a while, and the followers get their ranks from the comparison. If not, its own link is full.
+// Under a heavy load the followers form a chain, in which every replica sends one copy. Saves wait for its first hops, and
+// mend.go takes a slow one out. Under a light load there are two branches, unless the leader's link cannot carry them.
 
 const (
 	// heavyBytes in a tick are 80 Mbit/s. Below that a second copy costs little, and spares saves the wait for lateTicks.
@@ -26,16 +25,20 @@ const (
 type chain struct {
 	past       [slowTicks + 1]moment // the latest ticks
 	heavyUntil int
-	linked     bool // the followers are in a chain
-	// Saves have been late for so many ticks. For inVain of them the leader has sent two copies.
+	// order has the followers from the first to the last, if they are in a chain.
+	order []follower
+	// A follower is overdue if it lacks the entry due, which is wait ticks old.
+	due  uint64
+	wait int
+	// Saves have been late for so many ticks. For inVain of them the leader has sent to two branches.
 	late, inVain int
-	// Branches are kept while the first stands, and not tried while the second does.
-	branches, full stand
-	relief         stand // see relieve
-	blamedUntil    int   // see watchFed
-	// suspect was first in the chain and kept up, when the branches were last tried.
-	suspect *peer
+	full         stand // the leader's link has no room for a second copy
+	relief       stand // see relieve
+	blamedUntil  int   // see watchFed
+	mending
 }
+
+func (c *chain) overdue(f follower) bool { return f.route.match < c.due }
 
 // A stand is the time for which a choice holds.
 type stand struct{ until, ticks int }
@@ -63,11 +66,24 @@ func (n *Node) tickChain() {
 		c.heavyUntil = max(c.heavyUntil, n.ticks+steadyTicks)
 	}
 	if n.role != raft.StateLeader {
-		c.linked, c.late, c.inVain, c.branches.until = false, 0, 0, 0
+		c.order, c.late, c.inVain, c.mending = nil, 0, 0, mending{}
 	}
 }
 
 func (n *Node) heavy() bool { return n.ticks < n.chain.heavyUntil }
+
+// noteLateness takes the followers in order.
+func (n *Node) noteLateness(followers []follower) {
+	c, needed := &n.chain, n.membership.Quorum()-1
+	if needed == 0 || len(followers) < needed {
+		return
+	}
+	c.wait = lateTicks + 1 + int(followers[needed-1].distance/TickEvery)
+	c.due = n.ago(c.wait).last
+	if c.late++; n.commit >= c.due || n.ticks < n.ledAt+c.wait+n.votingDelay() {
+		c.late = 0
+	}
+}
 
 // chains decides whether the followers, which are in order, are to form a chain in this tick.
 func (n *Node) chains(followers []follower) bool {
@@ -75,87 +91,97 @@ func (n *Node) chains(followers []follower) bool {
 	if needed == 0 || len(followers) < needed {
 		return false
 	}
-	wait := lateTicks + 1 + int(followers[needed-1].distance/TickEvery)
-	due := n.ago(wait).last
-	overdue := func(f follower) bool { return f.route.match < due }
-	if c.late++; n.commit >= due || n.ticks < n.ledAt+wait+n.votingDelay() {
-		c.late = 0
-	}
 	direct := slices.DeleteFunc(slices.Clone(followers), func(f follower) bool { return f.route.feeder != nil })
 	// Under a light load a follower that keeps up shows that the link has room. Under a heavy one it may have the larger share.
-	if c.inVain++; c.late == 0 || len(direct) < 2 || slices.ContainsFunc(direct, func(f follower) bool { return f.rank >= silent || !overdue(f) && !n.heavy() }) {
+	roomy := func(f follower) bool { return f.rank >= silent || !c.overdue(f) && !n.heavy() }
+	if c.inVain++; c.order != nil || c.late == 0 || len(direct) < 2 || slices.ContainsFunc(direct, roomy) {
 		c.inVain = 0
 	}
-	switch {
-	case c.inVain >= fullTicks+wait-lateTicks-1:
-		c.full.begin(n.ticks)
-		c.branches.until, c.heavyUntil, c.inVain = 0, n.ticks+mostStandTicks, 0
-		if c.suspect != nil { // Its own link may have been too thin for the next.
-			n.demote(c.suspect, c.full.ticks+steadyTicks)
-			c.suspect = nil
-		}
-	case c.linked && n.ticks >= c.full.until && (c.late > 0 && n.commitsHaveSlowed() || c.late >= steadyTicks):
-		c.branches.begin(n.ticks)
-		if c.suspect = nil; len(direct) == 1 && !overdue(direct[0]) {
-			c.suspect = direct[0].peer
-		}
+	if c.inVain >= c.trialTicks() {
+		n.noteFull()
 	}
 	// The branches stay until those that would be needed keep up.
-	mayLink := c.linked || n.ticks < c.full.until || n.ticks < n.ledAt+openingTicks || !slices.ContainsFunc(followers[:needed], overdue)
-	c.linked = n.heavy() && n.ticks >= c.branches.until && followers[needed-1].rank <= wasLate && mayLink
-	return c.linked
+	mayLink := c.order != nil || n.ticks < c.full.until || n.ticks < n.ledAt+openingTicks || !slices.ContainsFunc(followers[:needed], c.overdue)
+	return n.heavy() && followers[needed-1].rank <= wasLate && mayLink
 }
 
-// commitsHaveSlowed tells a chain that is held up from one that is working off a rush.
-func (n *Node) commitsHaveSlowed() bool {
-	lately, usual := n.commit-n.ago(lateTicks).commit, n.commit-n.ago(slowTicks).commit
-	return 2*lately*slowTicks <= usual*lateTicks
+// trialTicks is how long a second copy gets to show that it helps.
+func (c *chain) trialTicks() int { return fullTicks + c.wait - lateTicks - 1 }
+
+func (n *Node) noteFull() {
+	n.chain.full.begin(n.ticks)
+	n.chain.heavyUntil, n.chain.inVain = n.ticks+mostStandTicks, 0
 }
 
 // link makes the chain. Each steady follower is the nearest to the one before, and for those that saves wait for, the way back
-// to the leader counts too. Those that are catching up follow in a fixed order, since every change sends entries again.
-func (n *Node) link(followers []follower) {
+// to the leader counts too. Those that are catching up follow with the most advanced first, since a feeder has nothing for one
+// that is ahead of it. Those that are level keep a fixed order, since every change sends entries again.
+func (n *Node) link(followers []follower) (order []follower) {
 	var last *peer
 	for i := 0; len(followers) > 0; i++ {
 		needed := i < n.membership.Quorum()-1
-		cost := func(f follower) time.Duration {
+		cost := func(f follower) (d time.Duration) {
 			switch {
 			case n.lags(f.peer): // It was on the slower branch.
-				return 2*unknownDistance + f.distance
+				d = 2*unknownDistance + f.distance
 			case last == nil:
-				return n.distance(n.cfg.Name, f.name, f.route.feeder == nil)
+				d = n.distance(n.cfg.Name, f.name, f.route.feeder == nil)
 			case needed:
-				return n.distance(last.name, f.name, f.route.feeder == last) + f.distance
+				d = n.distance(last.name, f.name, f.route.feeder == last) + f.distance
+			default:
+				d = n.distance(last.name, f.name, f.route.feeder == last)
 			}
-			return n.distance(last.name, f.name, f.route.feeder == last)
+			if n.ticks < f.route.blamed.until {
+				d += unknownDistance
+			}
+			return d
 		}
 		next := slices.MinFunc(followers, func(a, b follower) int {
-			if !needed && min(a.rank, b.rank) >= wasLate && max(a.rank, b.rank) <= late {
+			switch {
+			case needed || min(a.rank, b.rank) < wasLate || max(a.rank, b.rank) > late:
+				return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(cost(a), cost(b)))
+			case n.level(a.peer, b.peer):
 				return cmp.Compare(a.route.demotedAt, b.route.demotedAt)
 			}
-			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(cost(a), cost(b)))
+			return cmp.Compare(b.route.match, a.route.match)
 		})
-		followers = slices.DeleteFunc(followers, func(f follower) bool { return f == next })
-		if next.rank > steady && i == n.membership.Quorum()-1 {
+		if t := &n.chain.trial; t.by != nil && i < 2 { // Nobody changes places during a trial.
+			if at := slices.IndexFunc(followers, func(f follower) bool { return f.peer == [...]*peer{t.first, t.by}[i] }); at >= 0 {
+				next = followers[at]
+			}
+		}
+		followers, order = slices.DeleteFunc(followers, func(f follower) bool { return f == next }), append(order, next)
+		if next.peer == n.chain.trial.by {
+			last = nil
+		} else if next.rank > steady && i == n.membership.Quorum()-1 && last != nil {
 			last = n.relieve(last)
 		}
-		if next.route.feeder, next.route.needed = last, needed; next.rank <= late {
+		if next.route.feeder, next.route.needed = last, needed || last == nil; next.rank <= late {
 			last = next.peer
 		}
 	}
+	return order
+}
+
+// level reports whether two followers are no further apart than the one may be behind the other that feeds it.
+func (n *Node) level(a, b *peer) bool {
+	apart := max(a.route.match, b.route.match) - min(a.route.match, b.route.match)
+	return apart <= n.last.Index-n.ago(2*lagTicks).last
 }
 
 // SetApplyTime gives how long the named replica takes to apply a verdict, or 0 if that is not known.
 func (n *Node) SetApplyTime(name string, took time.Duration) { n.peer(name).route.applyTime = took }
 
 // relieve returns who feeds those that are catching up, when saves wait for every other follower. That is the last of the chain,
-// unless its machine is much slower than its feeder's and links have room for two copies.
+// unless it holds saves up or its machine is much slower than its feeder's, and links have room for two copies.
 func (n *Node) relieve(last *peer) *peer {
 	c, before := &n.chain, last.route.feeder
 	if before == nil || n.ticks < c.full.until {
 		return last
 	}
-	if quick := before.route.applyTime; quick > 0 && 2*last.route.applyTime > 3*quick && n.ticks >= c.relief.until {
+	quick := before.route.applyTime
+	slower := quick > 0 && 2*last.route.applyTime > 3*quick || c.slow == last && c.late >= fullTicks && !n.congested(before)
+	if slower && n.ticks >= c.relief.until {
 		c.relief.begin(n.ticks)
 	}
 	if n.ticks < c.relief.until {

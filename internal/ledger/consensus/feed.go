@@ -123,7 +123,7 @@ func (n *Node) hasteOf(p *peer) haste {
 		return prompt
 	case n.ticks >= p.silentAt:
 		return held
-	case n.chain.late > 0 && n.commit > n.ago(lagTicks).commit: // Saves that have stopped may be waiting for this very follower.
+	case n.sharesSlowHop(p) && n.commit > n.ago(lagTicks).commit: // Saves that have stopped may be waiting for this very follower.
 		return yielding
 	}
 	return spare

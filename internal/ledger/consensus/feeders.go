@@ -51,15 +51,17 @@ type route struct {
 	unfedUntil  int
 	takingUntil int // the tick up to which it counts as taking appends
 
-	// It was lag entries behind at the tick laggedAt, and falling says that this was more than before.
+	// It was lag entries behind at the tick laggedAt.
 	lag      uint64
 	laggedAt int
-	falling  bool
 	// leftFeeder got it no further than leftAt.
 	leftFeeder *peer
 	leftAt     uint64
 	// moved is the time in which it gets no second feeder demoted.
 	moved stand
+	// blamed is the time for which it comes last, after it has held saves up. Until suspectUntil a slow follower of its own is its fault.
+	blamed       stand
+	suspectUntil int
 
 	applyTime time.Duration
 
@@ -174,9 +176,14 @@ func (n *Node) demote(p *peer, ticks int) {
 
 // chooseFeeders sets each follower's route.
 func (n *Node) chooseFeeders() {
-	if followers := n.followers(); n.chains(followers) {
-		n.link(followers)
+	followers := n.followers()
+	if n.noteLateness(followers); n.mend(followers) {
+		followers = n.followers()
+	}
+	if n.chains(followers) {
+		n.chain.order = n.link(followers)
 	} else {
+		n.chain.order, n.chain.trial = nil, trial{}
 		n.branch(followers)
 	}
 }
@@ -240,28 +247,24 @@ func (n *Node) watchFed(p *peer) {
 	}
 }
 
-// watchLag notes whether a follower is falling further behind, and demotes its feeder if that may be the cause.
+// watchLag demotes the feeder of a follower that is falling further behind, if that may be the cause.
 func (n *Node) watchLag(p *peer) {
 	r := &p.route
 	lag := n.commit - min(r.match, n.commit)
 	switch {
 	case !n.lags(p) || n.ticks >= p.silentAt || !r.matched:
-		r.falling = false
 	case n.ticks < r.laggedAt+fallingTicks:
 		return
-	default:
-		r.falling = lag > r.lag
-		if r.falling && n.feeds(p) && n.ticks >= r.moved.until && n.holdsBack(r.feeder, p) {
-			r.moved.begin(n.ticks)
-			n.demote(r.feeder, r.moved.ticks+slowTicks)
-		}
+	case lag > r.lag && n.feeds(p) && n.ticks >= r.moved.until && n.holdsBack(r.feeder, p):
+		r.moved.begin(n.ticks)
+		n.demote(r.feeder, r.moved.ticks+slowTicks)
 	}
 	r.lag, r.laggedAt = lag, n.ticks
 }
 
 // holdsBack reports whether a feeder's link has a queue that its follower's has not, or it is behind and has little to pass on.
 func (n *Node) holdsBack(feeder, p *peer) bool {
-	return n.congested(feeder) && !n.congested(p) || !feeder.route.needed && (feeder.route.falling || feeder.route.match <= p.route.match)
+	return n.congested(feeder) && !n.congested(p) || !feeder.route.needed && n.lags(feeder) && n.level(feeder, p)
 }
 
 // readMatches notes how far Raft knows each follower to be.

@@ -95,6 +95,8 @@ type Config struct {
 	Started time.Time
 	// Congested, if set, reports whether messages to or from a peer are waiting in a queue. It must not block.
 	Congested func(peer string) bool
+	// Queued, if set, returns the bytes of appends that wait to be sent to a peer. It must not block.
+	Queued func(peer string) int
 	// Enrolled, if set, names the coordinators in the applied catalog.
 	Enrolled func() ([]string, error)
 	// NeverRan, if set, reports whether the applied catalog has no start of the named replica.

@@ -22,6 +22,9 @@ const (
 	batchesPerTick = 3
 	// fedBytes is the most that a feeder puts in one append. The follower hears its leader on another link meanwhile.
 	fedBytes = 256 << 10
+	// What waits for a link is still sent after the stream has moved to another, and is then sent twice. So a stream leaves no more
+	// there than queuedTicks of the load or of its own rate, or leastQueued.
+	queuedTicks, leastQueued = 3, 32 << 10
 	// backlogBytes is the most that one Backlog reads.
 	backlogBytes = 1 << 20
 )
@@ -33,6 +36,8 @@ const (
 	faster, slower = 1.12, 0.85
 	// The allowance is at least leastCatchUp, and a part of the new entries.
 	leastCatchUp, leastCatchUpPart = 1 << 10, 8
+	// Credit that could not be spent is kept, up to owedTicks of the load.
+	owedTicks = 4
 )
 
 // A stream sends the source to one follower.
@@ -51,6 +56,9 @@ type stream struct {
 	restUntil int  // the tick after one that could read nothing
 	credit    int  // how many more bytes may be sent in this tick, unless the follower is prompt
 	allowance int  // what is added to the credit at each tick, for catching up
+	// It has sent spent bytes in this tick, and spentBefore in the last.
+	spent, spentBefore int
+	linkRoom           int // what its link may still be given in this turn
 }
 
 type flight struct {
@@ -58,8 +66,10 @@ type flight struct {
 	bytes int
 }
 
-// growth is what was added to the log in the last tick, and since.
-type growth struct{ lastEntries, lastBytes, entries, bytes int }
+// growth is what was added to the log in the last tick, and since. usual is the bytes of a tick, over about usualTicks.
+type growth struct{ lastEntries, lastBytes, entries, bytes, usual int }
+
+const usualTicks = 8
 
 func (n *Node) noteGrowth(entries []*raftpb.Entry) {
 	bytes := dataBytes(entries)
@@ -94,7 +104,8 @@ func (n *Node) obey(to *peer, o order) {
 
 func (n *Node) tickStreams() {
 	n.flow(true)
-	n.growth = growth{lastEntries: n.growth.entries, lastBytes: n.growth.bytes}
+	g := n.growth
+	n.growth = growth{lastEntries: g.entries, lastBytes: g.bytes, usual: g.usual + (g.bytes-g.usual)/usualTicks}
 	for _, p := range n.peers {
 		if s := p.stream; s != nil {
 			change := slower
@@ -103,7 +114,13 @@ func (n *Node) tickStreams() {
 				change = faster
 			}
 			s.allowance = max(int(change*float64(s.allowance)), n.growth.lastBytes/leastCatchUpPart, leastCatchUp)
-			s.credit = min(s.credit, 0) + s.allowance
+			// What is new stays owed while it waits for a read or for the link. Otherwise every such wait would lose ground.
+			owed := 0
+			if s.sent.Index < n.source.last && s.haste > held {
+				owed = owedTicks * n.growth.usual
+			}
+			s.credit = min(s.credit, owed) + s.allowance
+			s.spentBefore, s.spent = s.spent, 0
 		}
 	}
 }
@@ -135,6 +152,9 @@ func (n *Node) mayFlow(s *stream) bool {
 func (n *Node) flowTo(p *peer, flush bool) {
 	s, last := p.stream, n.source.last
 	due := flush || s.haste == prompt || int(last-s.sent.Index)*batchesPerTick >= n.growth.lastEntries
+	if due && s.sent.Index < last {
+		s.linkRoom = n.linkRoom(p)
+	}
 	for due && s.sent.Index < last && n.room(s) > 0 && n.ticks >= s.restUntil {
 		if s.sent.Index < n.applied {
 			b := &Backlog{composer: n.composerFor(p), stream: s, last: min(last, n.applied), bytes: min(n.room(s), backlogBytes)}
@@ -158,7 +178,8 @@ func (n *Node) flowTo(p *peer, flush bool) {
 
 // room is how many more bytes the stream may send now. It may go over that by one append.
 func (n *Node) room(s *stream) int {
-	switch room := min(max(windowTicks*n.growth.lastBytes, leastWindow), mostWindow) - s.openBytes; {
+	window := min(max(windowTicks*max(n.growth.lastBytes, n.growth.usual), leastWindow), mostWindow)
+	switch room := min(window-s.openBytes, s.linkRoom); {
 	case len(s.open) >= maxInflightMessages:
 		return 0
 	case s.haste == prompt:
@@ -168,7 +189,26 @@ func (n *Node) room(s *stream) int {
 	}
 }
 
+func (n *Node) linkRoom(p *peer) int {
+	if n.cfg.Queued == nil {
+		return mostWindow
+	}
+	s, g := p.stream, n.growth
+	return max(queuedTicks*max(g.usual, g.lastBytes, s.spentBefore), leastQueued) - n.cfg.Queued(p.name) - dataBytesTo(p, n.out.Messages)
+}
+
+// dataBytesTo counts what a peer is about to be sent.
+func dataBytesTo(p *peer, messages []Message) (bytes int) {
+	for i := range messages {
+		if messages[i].To == p.name {
+			bytes += dataBytes(messages[i].raft.GetEntries())
+		}
+	}
+	return bytes
+}
+
 func (s *stream) spend(bytes int) {
+	s.linkRoom -= bytes
 	if s.haste != prompt {
 		s.credit -= bytes
 	}
@@ -182,6 +222,7 @@ func (n *Node) noteSent(s *stream, c *composer) {
 	for _, f := range c.flights {
 		s.open, s.openBytes = append(s.open, f), s.openBytes+f.bytes
 		s.spend(f.bytes)
+		s.spent += f.bytes
 	}
 	s.sent, s.sentAt, s.commit = c.after, n.ticks, min(c.commit, c.after.Index)
 }

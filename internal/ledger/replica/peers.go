@@ -148,6 +148,13 @@ func (p *peers) congested(name string) bool {
 	return queue > congestedAt
 }
 
+func (p *peers) queued(name string) int {
+	if link := p.all()[name]; link != nil {
+		return link.Backlog()
+	}
+	return 0
+}
+
 func (p *peers) send(messages []consensus.Message) error {
 	for i := range messages {
 		if err := p.sendOne(&messages[i]); err != nil {
