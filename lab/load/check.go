@@ -165,7 +165,7 @@ func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err 
 		_ = sleep.For(ctx, trip/2)
 		outward = link.Now() - issued
 	}
-	m, err := c.generator.measure(ctx, challenge, j)
+	m, err := c.generator.exchanges(ctx, challenge, j)
 	if err != nil {
 		return err
 	}
@@ -256,7 +256,7 @@ func (c *check) steal(ctx context.Context, at geo.Point) ([][]byte, error) {
 	if refusal != nil {
 		return nil, ctx.Err()
 	}
-	m, err := c.generator.measure(ctx, challenge, job{Path: new(c.generator.path(at)), Key: key})
+	m, err := c.generator.exchanges(ctx, challenge, job{Path: new(c.generator.path(at)), Key: key})
 	if err != nil {
 		return nil, err
 	}

@@ -62,6 +62,8 @@ type Generator struct {
 	tenants  map[caller]*tenant
 	clients  []*client.Client // all of the tenants'
 	liars    sync.Map         // a verifier's id to its cheat.Liar
+	// exchanges is measure, unless a benchmark leaves the verifiers out.
+	exchanges func(context.Context, *api.Challenge, job) (measured, error)
 }
 
 // A caller is a tenant's backend. It is placed if Config.URLsFrom has its position.
@@ -109,6 +111,7 @@ func New(config Config) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{Geography: geography, tenants: map[caller]*tenant{}}
+	g.exchanges = g.measure
 	err = g.addTenants(caller{}, config.URLs)
 	for at, urls := range config.URLsFrom { // A client that is never used never connects.
 		err = errors.Join(err, g.addTenants(caller{placed: true, at: at}, urls))
