@@ -21,6 +21,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/protocol/calls"
+	"regioncheck/internal/protocol/quickjson"
 )
 
 // callTimeout is one coordinator's time for a call that is not part of a check.
@@ -176,11 +177,12 @@ func encode(in any) ([]byte, error) {
 	if body, isRaw := in.([]byte); isRaw || in == nil {
 		return body, nil
 	}
-	body, err := json.Marshal(in)
-	if err != nil {
+	buffer := buffers.Get()
+	defer buffers.Put(buffer)
+	if err := quickjson.Write(buffer, in); err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "cannot encode the request: %v", err)
 	}
-	return body, nil
+	return bytes.Clone(buffer.Bytes()), nil
 }
 
 // mostReserved bounds the memory that is taken on the word of an answer's Content-Length.

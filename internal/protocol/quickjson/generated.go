@@ -25,6 +25,16 @@ func (w *writer) known(value any) bool {
 			return false
 		}
 		w.writeClaims(v)
+	case *api.Ask:
+		if v == nil {
+			return false
+		}
+		w.writeAsk(v)
+	case *api.Submission:
+		if v == nil {
+			return false
+		}
+		w.writeSubmission(v)
 	default:
 		return false
 	}
@@ -43,6 +53,16 @@ func (r *reader) known(value any) bool {
 			return true
 		}
 		*v = api.Submission{}
+	case *api.Challenge:
+		if r.readChallenge(v); r.ended() {
+			return true
+		}
+		*v = api.Challenge{}
+	case *api.Verdict:
+		if r.readVerdict(v); r.ended() {
+			return true
+		}
+		*v = api.Verdict{}
 	}
 	return false
 }
@@ -408,6 +428,125 @@ func (w *writer) writeClaims(v *api.Claims) {
 	w.end(began, `{}`)
 }
 
+func (w *writer) writeAsk(v *api.Ask) {
+	began := len(w.b)
+	if v.Region != "" {
+		w.raw(`,"region":`)
+		w.text(string(v.Region))
+	}
+	if v.Regions != nil {
+		w.raw(`,"regions":`)
+		{
+			began := len(w.b)
+			for i := range v.Regions {
+				w.raw(`,`)
+				w.text(string(v.Regions[i]))
+			}
+			w.end(began, `[]`)
+		}
+	}
+	w.raw(`,"subject":`)
+	w.text(string(v.Subject))
+	w.raw(`,"subject_key":`)
+	w.text(string(v.SubjectKey))
+	if v.Hint != nil {
+		w.raw(`,"hint":`)
+		w.writePoint(&(*v.Hint))
+	}
+	if v.ExpectAddress != nil {
+		w.raw(`,"expect_address":`)
+		w.other(&v.ExpectAddress)
+	}
+	if v.Context != "" {
+		w.raw(`,"context":`)
+		w.text(string(v.Context))
+	}
+	if v.Policy.MinVerifiers != 0 || v.Policy.TwoAnchors || v.Policy.Waive != nil || v.Policy.SurviveLiar || v.Policy.Anchor {
+		w.raw(`,"policy":`)
+		w.writePolicy(&v.Policy)
+	}
+	if v.NearKm != nil {
+		w.raw(`,"near_km":`)
+		w.number((*v.NearKm))
+	}
+	if v.Device != nil {
+		w.raw(`,"device":`)
+		w.writeDevicePosition(&(*v.Device))
+	}
+	if v.Reference != "" {
+		w.raw(`,"reference":`)
+		w.text(string(v.Reference))
+	}
+	if v.ZonesByDevice {
+		w.raw(`,"zones_by_device":`)
+		w.flag(v.ZonesByDevice)
+	}
+	if v.Network != "" {
+		w.raw(`,"network":`)
+		w.text(string(v.Network))
+	}
+	if v.PatienceMs != 0 {
+		w.raw(`,"patience_ms":`)
+		w.whole(int64(v.PatienceMs))
+	}
+	if v.MaxTCPGapMs != nil {
+		w.raw(`,"max_tcp_gap_ms":`)
+		w.whole(int64((*v.MaxTCPGapMs)))
+	}
+	if v.Previous != "" {
+		w.raw(`,"previous":`)
+		w.text(string(v.Previous))
+	}
+	if v.Trigger != "" {
+		w.raw(`,"trigger":`)
+		w.text(string(v.Trigger))
+	}
+	if v.Data != "" {
+		w.raw(`,"data":`)
+		w.text(string(v.Data))
+	}
+	if v.FreshSeconds != nil {
+		w.raw(`,"fresh_seconds":`)
+		w.whole(int64((*v.FreshSeconds)))
+	}
+	if v.Prepared != nil {
+		w.raw(`,"prepared":`)
+		{
+			began := len(w.b)
+			for i := range v.Prepared {
+				w.raw(`,`)
+				w.text(string(v.Prepared[i]))
+			}
+			w.end(began, `[]`)
+		}
+	}
+	if v.After != nil {
+		w.raw(`,"after":`)
+		w.writeFirstLook(&(*v.After))
+	}
+	w.end(began, `{}`)
+}
+
+func (w *writer) writeSubmission(v *api.Submission) {
+	began := len(w.b)
+	w.raw(`,"token":`)
+	w.text(string(v.Token))
+	w.raw(`,"reports":`)
+	{
+		began := len(w.b)
+		for i := range v.Reports {
+			w.raw(`,`)
+			w.bytes(v.Reports[i])
+		}
+		w.end(began, `[]`)
+	}
+	if v.WithEvidence {
+		w.raw(`,"with_evidence":`)
+		w.flag(v.WithEvidence)
+	}
+	w.end(began, `{}`)
+}
+
 func (r *reader) readAsk(v *api.Ask) {
 	var given uint64
 	for more := r.begin(`{}`); more; more = r.more(`{}`) {
@@ -417,12 +556,13 @@ func (r *reader) readAsk(v *api.Ask) {
 			v.Region = string(r.text())
 		case "regions":
 			r.once(&given, 1<<1)
-			v.Regions = make([]string, 0, api.MaxVerifiers)
+			items := make([]string, 0, api.MaxVerifiers)
 			for more := r.begin(`[]`); more; more = r.more(`[]`) {
 				var item string
 				item = string(r.text())
-				v.Regions = append(v.Regions, item)
+				items = append(items, item)
 			}
+			v.Regions = append([]string{}, items...)
 		case "subject":
 			r.once(&given, 1<<2)
 			v.Subject = string(r.text())
@@ -463,11 +603,11 @@ func (r *reader) readAsk(v *api.Ask) {
 			r.require(v.Network != "")
 		case "patience_ms":
 			r.once(&given, 1<<13)
-			v.PatienceMs = r.whole()
+			v.PatienceMs = int(r.whole(0))
 		case "max_tcp_gap_ms":
 			r.once(&given, 1<<14)
 			v.MaxTCPGapMs = new(int)
-			(*v.MaxTCPGapMs) = r.whole()
+			(*v.MaxTCPGapMs) = int(r.whole(0))
 		case "previous":
 			r.once(&given, 1<<15)
 			v.Previous = string(r.text())
@@ -483,15 +623,16 @@ func (r *reader) readAsk(v *api.Ask) {
 		case "fresh_seconds":
 			r.once(&given, 1<<18)
 			v.FreshSeconds = new(int)
-			(*v.FreshSeconds) = r.whole()
+			(*v.FreshSeconds) = int(r.whole(0))
 		case "prepared":
 			r.once(&given, 1<<19)
-			v.Prepared = make([]string, 0, api.MaxVerifiers)
+			items := make([]string, 0, api.MaxVerifiers)
 			for more := r.begin(`[]`); more; more = r.more(`[]`) {
 				var item string
 				item = string(r.text())
-				v.Prepared = append(v.Prepared, item)
+				items = append(items, item)
 			}
+			v.Prepared = append([]string{}, items...)
 		case "after":
 			r.once(&given, 1<<20)
 			v.After = new(api.FirstLook)
@@ -511,15 +652,216 @@ func (r *reader) readSubmission(v *api.Submission) {
 			v.Token = string(r.text())
 		case "reports":
 			r.once(&given, 1<<1)
-			v.Reports = make([][]uint8, 0, api.MaxVerifiers)
+			items := make([][]uint8, 0, api.MaxVerifiers)
 			for more := r.begin(`[]`); more; more = r.more(`[]`) {
 				var item []uint8
 				item = r.bytes()
-				v.Reports = append(v.Reports, item)
+				items = append(items, item)
 			}
+			v.Reports = append([][]uint8{}, items...)
 		case "with_evidence":
 			r.once(&given, 1<<2)
 			v.WithEvidence = r.flag()
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readChallenge(v *api.Challenge) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "challenge":
+			r.once(&given, 1<<0)
+			v.ID = string(r.text())
+		case "token":
+			r.once(&given, 1<<1)
+			v.Token = string(r.text())
+		case "subject_key":
+			r.once(&given, 1<<2)
+			v.SubjectKey = string(r.text())
+		case "expires_at":
+			r.once(&given, 1<<3)
+			r.time(&v.ExpiresAt)
+		case "verifiers":
+			r.once(&given, 1<<4)
+			items := make([]api.Target, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Target
+				r.readTarget(&item)
+				items = append(items, item)
+			}
+			v.Verifiers = append([]api.Target{}, items...)
+		case "expect_address":
+			r.once(&given, 1<<5)
+			items := make([]netip.Prefix, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item netip.Prefix
+				r.require(item.UnmarshalText(r.text()) == nil)
+				items = append(items, item)
+			}
+			v.ExpectAddress = append([]netip.Prefix{}, items...)
+		case "region":
+			r.once(&given, 1<<6)
+			v.Region = string(r.text())
+		case "data":
+			r.once(&given, 1<<7)
+			v.Data = string(r.text())
+		case "fresh_seconds":
+			r.once(&given, 1<<8)
+			v.FreshSeconds = int(r.whole(0))
+		case "patience_ms":
+			r.once(&given, 1<<9)
+			v.PatienceMs = int(r.whole(0))
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readVerdict(v *api.Verdict) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "challenge":
+			r.once(&given, 1<<0)
+			v.Challenge = string(r.text())
+		case "tenant":
+			r.once(&given, 1<<1)
+			v.Tenant = string(r.text())
+		case "seq":
+			r.once(&given, 1<<2)
+			v.Seq = r.unsigned()
+		case "region":
+			r.once(&given, 1<<3)
+			v.Region = string(r.text())
+		case "outcome":
+			r.once(&given, 1<<4)
+			v.Outcome = api.Outcome(r.text())
+		case "reason":
+			r.once(&given, 1<<5)
+			v.Reason = api.Reason(r.text())
+		case "rule":
+			r.once(&given, 1<<6)
+			v.Rule = int(r.whole(0))
+		case "proof":
+			r.once(&given, 1<<7)
+			v.Proof = api.Proof(r.text())
+		case "data":
+			r.once(&given, 1<<8)
+			v.Data = string(r.text())
+		case "waived":
+			r.once(&given, 1<<9)
+			items := make([]api.Waiver, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Waiver
+				item = api.Waiver(r.text())
+				items = append(items, item)
+			}
+			v.Waived = append([]api.Waiver{}, items...)
+		case "within":
+			r.once(&given, 1<<10)
+			v.Within = new(api.Circle)
+			r.readCircle(&(*v.Within))
+		case "max_km_outside":
+			r.once(&given, 1<<11)
+			v.MaxKmOutside = new(float64)
+			(*v.MaxKmOutside) = r.number()
+		case "min_km_inside":
+			r.once(&given, 1<<12)
+			v.MinKmInside = new(float64)
+			(*v.MinKmInside) = r.number()
+		case "addresses":
+			r.once(&given, 1<<13)
+			items := make([]string, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item string
+				item = string(r.text())
+				items = append(items, item)
+			}
+			v.Addresses = append([]string{}, items...)
+		case "tcp_gap_ms":
+			r.once(&given, 1<<14)
+			v.TCPGapMs = new(float64)
+			(*v.TCPGapMs) = r.number()
+		case "anchored":
+			r.once(&given, 1<<15)
+			v.Anchored = r.flag()
+		case "decision":
+			r.once(&given, 1<<16)
+			v.Decision = api.Decision(r.text())
+		case "doubt":
+			r.once(&given, 1<<17)
+			v.Doubt = api.Doubt(r.text())
+		case "doubts":
+			r.once(&given, 1<<18)
+			items := make([]api.Doubt, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Doubt
+				item = api.Doubt(r.text())
+				items = append(items, item)
+			}
+			v.Doubts = append([]api.Doubt{}, items...)
+		case "near_km":
+			r.once(&given, 1<<19)
+			v.NearKm = new(float64)
+			(*v.NearKm) = r.number()
+		case "device":
+			r.once(&given, 1<<20)
+			v.Device = new(api.StatedDevice)
+			r.readStatedDevice(&(*v.Device))
+		case "reference":
+			r.once(&given, 1<<21)
+			v.Reference = api.Reference(r.text())
+		case "trigger":
+			r.once(&given, 1<<22)
+			v.Trigger = api.Trigger(r.text())
+		case "network":
+			r.once(&given, 1<<23)
+			v.Network = api.Network(r.text())
+		case "patience_ms":
+			r.once(&given, 1<<24)
+			v.PatienceMs = int(r.whole(0))
+		case "max_tcp_gap_ms":
+			r.once(&given, 1<<25)
+			v.MaxTCPGapMs = int(r.whole(0))
+		case "zones":
+			r.once(&given, 1<<26)
+			v.Zones = new(api.ZoneFinding)
+			r.readZoneFinding(&(*v.Zones))
+		case "travel":
+			r.once(&given, 1<<27)
+			v.Travel = new(api.Travel)
+			r.readTravel(&(*v.Travel))
+		case "recheck":
+			r.once(&given, 1<<28)
+			r.readRecheck(&v.Recheck)
+		case "life_seconds":
+			r.once(&given, 1<<29)
+			v.LifeSeconds = new(int64)
+			(*v.LifeSeconds) = r.whole(64)
+		case "subject":
+			r.once(&given, 1<<30)
+			v.Subject = string(r.text())
+		case "saved_at":
+			r.once(&given, 1<<31)
+			r.time(&v.SavedAt)
+		case "token":
+			r.once(&given, 1<<32)
+			v.Token = string(r.text())
+		case "evidence":
+			r.once(&given, 1<<33)
+			v.Evidence = new(api.Evidence)
+			r.readEvidence(&(*v.Evidence))
+		case "redacted":
+			r.once(&given, 1<<34)
+			v.Redacted = new(api.Redaction)
+			r.readRedaction(&(*v.Redacted))
+		case "retry_hint":
+			r.once(&given, 1<<35)
+			v.RetryHint = new(api.Point)
+			r.readPoint(&(*v.RetryHint))
 		default:
 			r.require(false)
 		}
@@ -694,6 +1036,46 @@ func (w *writer) writePolicy(v *api.Policy) {
 	w.end(began, `{}`)
 }
 
+func (w *writer) writeDevicePosition(v *api.DevicePosition) {
+	began := len(w.b)
+	w.raw(`,"position":`)
+	w.writePoint(&v.Position)
+	w.raw(`,"accuracy_km":`)
+	w.number(v.AccuracyKm)
+	if !v.MeasuredAt.IsZero() {
+		w.raw(`,"measured_at":`)
+		w.time(v.MeasuredAt)
+	}
+	if len(v.Flags) > 0 {
+		w.raw(`,"flags":`)
+		{
+			began := len(w.b)
+			for i := range v.Flags {
+				w.raw(`,`)
+				w.text(string(v.Flags[i]))
+			}
+			w.end(began, `[]`)
+		}
+	}
+	w.end(began, `{}`)
+}
+
+func (w *writer) writeFirstLook(v *api.FirstLook) {
+	began := len(w.b)
+	w.raw(`,"token":`)
+	w.text(string(v.Token))
+	w.raw(`,"reports":`)
+	{
+		began := len(w.b)
+		for i := range v.Reports {
+			w.raw(`,`)
+			w.bytes(v.Reports[i])
+		}
+		w.end(began, `[]`)
+	}
+	w.end(began, `{}`)
+}
+
 func (r *reader) readPoint(v *api.Point) {
 	var given uint64
 	for more := r.begin(`{}`); more; more = r.more(`{}`) {
@@ -717,18 +1099,19 @@ func (r *reader) readPolicy(v *api.Policy) {
 		switch string(r.name()) {
 		case "min_verifiers":
 			r.once(&given, 1<<0)
-			v.MinVerifiers = r.whole()
+			v.MinVerifiers = int(r.whole(0))
 		case "two_anchors":
 			r.once(&given, 1<<1)
 			v.TwoAnchors = r.flag()
 		case "waive":
 			r.once(&given, 1<<2)
-			v.Waive = make([]api.Waiver, 0, api.MaxVerifiers)
+			items := make([]api.Waiver, 0, api.MaxVerifiers)
 			for more := r.begin(`[]`); more; more = r.more(`[]`) {
 				var item api.Waiver
 				item = api.Waiver(r.text())
-				v.Waive = append(v.Waive, item)
+				items = append(items, item)
 			}
+			v.Waive = append([]api.Waiver{}, items...)
 		case "survive_liar":
 			r.once(&given, 1<<3)
 			v.SurviveLiar = r.flag()
@@ -756,12 +1139,13 @@ func (r *reader) readDevicePosition(v *api.DevicePosition) {
 			r.time(&v.MeasuredAt)
 		case "flags":
 			r.once(&given, 1<<3)
-			v.Flags = make([]api.DeviceFlag, 0, api.MaxVerifiers)
+			items := make([]api.DeviceFlag, 0, api.MaxVerifiers)
 			for more := r.begin(`[]`); more; more = r.more(`[]`) {
 				var item api.DeviceFlag
 				item = api.DeviceFlag(r.text())
-				v.Flags = append(v.Flags, item)
+				items = append(items, item)
 			}
+			v.Flags = append([]api.DeviceFlag{}, items...)
 		default:
 			r.require(false)
 		}
@@ -778,12 +1162,214 @@ func (r *reader) readFirstLook(v *api.FirstLook) {
 			v.Token = string(r.text())
 		case "reports":
 			r.once(&given, 1<<1)
-			v.Reports = make([][]uint8, 0, api.MaxVerifiers)
+			items := make([][]uint8, 0, api.MaxVerifiers)
 			for more := r.begin(`[]`); more; more = r.more(`[]`) {
 				var item []uint8
 				item = r.bytes()
-				v.Reports = append(v.Reports, item)
+				items = append(items, item)
 			}
+			v.Reports = append([][]uint8{}, items...)
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readTarget(v *api.Target) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "id":
+			r.once(&given, 1<<0)
+			v.ID = string(r.text())
+		case "udp":
+			r.once(&given, 1<<1)
+			v.UDP = string(r.text())
+		case "websocket":
+			r.once(&given, 1<<2)
+			v.WebSocket = string(r.text())
+		case "pass":
+			r.once(&given, 1<<3)
+			v.Pass = r.bytes()
+		case "expect_us":
+			r.once(&given, 1<<4)
+			v.ExpectMicros = r.whole(64)
+		case "bound_us":
+			r.once(&given, 1<<5)
+			v.BoundMicros = r.whole(64)
+		case "spare":
+			r.once(&given, 1<<6)
+			v.Spare = r.flag()
+		case "needed_us":
+			r.once(&given, 1<<7)
+			v.NeededMicros = r.whole(64)
+		case "probes":
+			r.once(&given, 1<<8)
+			v.Probes = int(r.whole(0))
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readCircle(v *api.Circle) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "centre":
+			r.once(&given, 1<<0)
+			r.readPoint(&v.Centre)
+		case "radius_km":
+			r.once(&given, 1<<1)
+			v.RadiusKm = r.number()
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readStatedDevice(v *api.StatedDevice) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "position":
+			r.once(&given, 1<<0)
+			r.readPoint(&v.Position)
+		case "accuracy_km":
+			r.once(&given, 1<<1)
+			v.AccuracyKm = r.number()
+		case "measured_at":
+			r.once(&given, 1<<2)
+			r.time(&v.MeasuredAt)
+		case "flags":
+			r.once(&given, 1<<3)
+			items := make([]api.DeviceFlag, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.DeviceFlag
+				item = api.DeviceFlag(r.text())
+				items = append(items, item)
+			}
+			v.Flags = append([]api.DeviceFlag{}, items...)
+		case "km_inside":
+			r.once(&given, 1<<4)
+			v.KmInside = r.number()
+		case "age_seconds":
+			r.once(&given, 1<<5)
+			v.AgeSeconds = r.whole(64)
+		case "excluded":
+			r.once(&given, 1<<6)
+			v.Excluded = r.flag()
+		case "stated_by":
+			r.once(&given, 1<<7)
+			v.StatedBy = string(r.text())
+		default:
+			r.require(false)
+		}
+	}
+	r.require(given&0b11 == 0b11)
+}
+
+func (r *reader) readZoneFinding(v *api.ZoneFinding) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "hash":
+			r.once(&given, 1<<0)
+			v.Hash = string(r.text())
+		case "status":
+			r.once(&given, 1<<1)
+			v.Status = api.Clearance(r.text())
+		case "name":
+			r.once(&given, 1<<2)
+			v.Name = string(r.text())
+		case "km_clear":
+			r.once(&given, 1<<3)
+			v.KmClear = r.number()
+		case "by_device":
+			r.once(&given, 1<<4)
+			v.ByDevice = r.flag()
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readTravel(v *api.Travel) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "from":
+			r.once(&given, 1<<0)
+			r.readOrigin(&v.From)
+		case "km":
+			r.once(&given, 1<<1)
+			v.Km = r.number()
+		case "seconds":
+			r.once(&given, 1<<2)
+			v.Seconds = r.whole(64)
+		case "impossible":
+			r.once(&given, 1<<3)
+			v.Impossible = r.flag()
+		case "clears_at":
+			r.once(&given, 1<<4)
+			v.ClearsAt = r.whole(64)
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readRecheck(v *api.Recheck) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "speed_kmh":
+			r.once(&given, 1<<0)
+			v.SpeedKmh = r.number()
+		case "max_seconds":
+			r.once(&given, 1<<1)
+			v.MaxSeconds = int(r.whole(0))
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readEvidence(v *api.Evidence) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "measurements":
+			r.once(&given, 1<<0)
+			items := make([]api.Measurement, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Measurement
+				r.readMeasurement(&item)
+				items = append(items, item)
+			}
+			v.Measurements = append([]api.Measurement{}, items...)
+		case "record":
+			r.once(&given, 1<<1)
+			v.Record = r.bytes()
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readRedaction(v *api.Redaction) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "at":
+			r.once(&given, 1<<0)
+			r.time(&v.At)
+		case "by":
+			r.once(&given, 1<<1)
+			v.By = string(r.text())
+		case "token":
+			r.once(&given, 1<<2)
+			v.Token = string(r.text())
 		default:
 			r.require(false)
 		}
@@ -813,6 +1399,73 @@ func (w *writer) writeOrigin(v *api.Origin) {
 		w.whole(int64(v.DeviceAgeSeconds))
 	}
 	w.end(began, `{}`)
+}
+
+func (r *reader) readOrigin(v *api.Origin) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "challenge":
+			r.once(&given, 1<<0)
+			v.Challenge = string(r.text())
+		case "iat":
+			r.once(&given, 1<<1)
+			v.IssuedAt = r.whole(64)
+		case "within":
+			r.once(&given, 1<<2)
+			v.Within = new(api.Circle)
+			r.readCircle(&(*v.Within))
+		case "timed_in":
+			r.once(&given, 1<<3)
+			v.TimedIn = string(r.text())
+		case "device":
+			r.once(&given, 1<<4)
+			v.Device = new(api.Circle)
+			r.readCircle(&(*v.Device))
+		case "device_age_seconds":
+			r.once(&given, 1<<5)
+			v.DeviceAgeSeconds = r.whole(64)
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readMeasurement(v *api.Measurement) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "verifier":
+			r.once(&given, 1<<0)
+			v.Verifier = string(r.text())
+		case "listing":
+			r.once(&given, 1<<1)
+			v.Listing = string(r.text())
+		case "counted":
+			r.once(&given, 1<<2)
+			v.Counted = r.flag()
+		case "reason":
+			r.once(&given, 1<<3)
+			v.Reason = api.Discard(r.text())
+		case "rtt_us":
+			r.once(&given, 1<<4)
+			v.RTTMicros = r.whole(64)
+		case "radius_km":
+			r.once(&given, 1<<5)
+			v.RadiusKm = r.number()
+		case "address":
+			r.once(&given, 1<<6)
+			v.Address = string(r.text())
+		case "tcp_us":
+			r.once(&given, 1<<7)
+			v.TCPMicros = r.whole(64)
+		case "report":
+			r.once(&given, 1<<8)
+			v.Report = r.bytes()
+		default:
+			r.require(false)
+		}
+	}
 }
 
 // These stop the build when a type has changed.
@@ -880,6 +1533,10 @@ var (
 		Flags      []api.DeviceFlag
 	}(api.DevicePosition{}) // If this fails, run: go generate ./internal/protocol/quickjson
 	_ = struct {
+		Measurements []api.Measurement
+		Record       []uint8
+	}(api.Evidence{}) // If this fails, run: go generate ./internal/protocol/quickjson
+	_ = struct {
 		Challenge    string
 		Tenant       string
 		Seq          uint64
@@ -916,6 +1573,17 @@ var (
 		Reports [][]uint8
 	}(api.FirstLook{}) // If this fails, run: go generate ./internal/protocol/quickjson
 	_ = struct {
+		Verifier  string
+		Listing   string
+		Counted   bool
+		Reason    api.Discard
+		RTTMicros int64
+		RadiusKm  float64
+		Address   string
+		TCPMicros int64
+		Report    []uint8
+	}(api.Measurement{}) // If this fails, run: go generate ./internal/protocol/quickjson
+	_ = struct {
 		Challenge        string
 		IssuedAt         int64
 		Within           *api.Circle
@@ -938,6 +1606,11 @@ var (
 		SpeedKmh   float64
 		MaxSeconds int
 	}(api.Recheck{}) // If this fails, run: go generate ./internal/protocol/quickjson
+	_ = struct {
+		At    time.Time
+		By    string
+		Token string
+	}(api.Redaction{}) // If this fails, run: go generate ./internal/protocol/quickjson
 	_ = struct {
 		api.DevicePosition
 		KmInside   float64

@@ -18,6 +18,14 @@ func Read(body []byte, value any) bool {
 	return r.known(value)
 }
 
+// Unmarshal is json.Unmarshal, for a value that is zero.
+func Unmarshal(body []byte, value any) error {
+	if Read(body, value) {
+		return nil
+	}
+	return json.Unmarshal(body, value)
+}
+
 type reader struct {
 	rest     []byte
 	decoded  []byte // the binary members share this
@@ -80,9 +88,14 @@ func (r *reader) once(given *uint64, bit uint64) {
 
 func (r *reader) text() []byte {
 	r.require(r.take(`"`))
-	text, rest, closed := bytes.Cut(r.rest, []byte(`"`))
-	r.rest = rest
-	r.require(closed && plain(text))
+	end := bytes.IndexByte(r.rest, '"')
+	if end < 0 {
+		r.require(false)
+		return nil
+	}
+	text := r.rest[:end]
+	r.rest = r.rest[end+1:]
+	r.require(plain(text))
 	return text
 }
 
@@ -133,8 +146,14 @@ func (r *reader) number() float64 {
 	return f
 }
 
-func (r *reader) whole() int {
-	n, err := strconv.Atoi(string(r.numeral()))
+func (r *reader) whole(bits int) int64 {
+	n, err := strconv.ParseInt(string(r.numeral()), 10, bits)
+	r.require(err == nil)
+	return n
+}
+
+func (r *reader) unsigned() uint64 {
+	n, err := strconv.ParseUint(string(r.numeral()), 10, 64)
 	r.require(err == nil)
 	return n
 }
@@ -142,8 +161,13 @@ func (r *reader) whole() int {
 // time declines the zero time, which would pass for none.
 func (r *reader) time(t *time.Time) {
 	from := r.rest
-	r.text()
-	r.require(json.Unmarshal(from[:len(from)-len(r.rest)], t) == nil && !t.IsZero())
+	// The library is stricter than package time only about a zone's offset, an hour of one digit and a comma.
+	if text := r.text(); bytes.HasSuffix(text, []byte("Z")) && len(text) > 19 && text[13] == ':' && text[19] != ',' {
+		r.require(t.UnmarshalText(text) == nil)
+	} else {
+		r.require(json.Unmarshal(from[:len(from)-len(r.rest)], t) == nil)
+	}
+	r.require(!t.IsZero())
 }
 
 func (r *reader) addresses(a *api.Addresses) {

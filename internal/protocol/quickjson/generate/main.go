@@ -7,6 +7,7 @@ import (
 	"go/format"
 	"log"
 	"maps"
+	"net/netip"
 	"os"
 	"reflect"
 	"slices"
@@ -17,8 +18,8 @@ import (
 )
 
 var (
-	written = []any{api.Challenge{}, api.Verdict{}, api.Claims{}}
-	read    = []any{api.Ask{}, api.Submission{}}
+	written = []any{api.Challenge{}, api.Verdict{}, api.Claims{}, api.Ask{}, api.Submission{}}
+	read    = []any{api.Ask{}, api.Submission{}, api.Challenge{}, api.Verdict{}}
 )
 
 func main() {
@@ -186,7 +187,7 @@ func (g *generator) write(v string, t reflect.Type) {
 		g.line("w.unsigned(uint64(%s))", v)
 	case t.Kind() == reflect.Struct:
 		g.line("w.%s(&%s)", g.call("write", t, g.writeStruct), v)
-	case t.Kind() == reflect.Slice && t.Elem().Kind() != reflect.Slice && t.Elem().Kind() != reflect.Uint8:
+	case t == reflect.TypeFor[[][]byte](), t.Kind() == reflect.Slice && t.Elem().Kind() != reflect.Slice && t.Elem().Kind() != reflect.Uint8:
 		g.line("{\nbegan := len(w.b)\nfor i := range %s {\nw.raw(`,`)", v)
 		g.write(v+"[i]", t.Elem())
 		g.line("}\nw.end(began, `[]`)\n}")
@@ -224,6 +225,8 @@ func (g *generator) read(v string, t reflect.Type) {
 		g.line("r.addresses(&%s)", v)
 	case t == reflect.TypeFor[time.Time]():
 		g.line("r.time(&%s)", v)
+	case t == reflect.TypeFor[netip.Prefix]():
+		g.line("r.require(%s.UnmarshalText(r.text()) == nil)", v)
 	case isCustom(t):
 		g.line("r.require(false)")
 	case t == reflect.TypeFor[[]byte]():
@@ -235,16 +238,20 @@ func (g *generator) read(v string, t reflect.Type) {
 	case t == reflect.TypeFor[float64]():
 		g.line("%s = r.number()", v)
 	case t == reflect.TypeFor[int]():
-		g.line("%s = r.whole()", v)
+		g.line("%s = int(r.whole(0))", v)
+	case t == reflect.TypeFor[int64]():
+		g.line("%s = r.whole(64)", v)
+	case t == reflect.TypeFor[uint64]():
+		g.line("%s = r.unsigned()", v)
 	case kind == reflect.Struct:
 		g.line("r.%s(&%s)", g.call("read", t, g.readStruct), v)
 	case kind == reflect.Pointer:
 		g.line("%s = new(%s)", v, t.Elem())
 		g.read("(*"+v+")", t.Elem())
 	case kind == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
-		g.line("%s = make(%s, 0, api.MaxVerifiers)\nfor more := r.begin(`[]`); more; more = r.more(`[]`) {\nvar item %s", v, t, t.Elem())
+		g.line("items := make(%s, 0, api.MaxVerifiers)\nfor more := r.begin(`[]`); more; more = r.more(`[]`) {\nvar item %s", t, t.Elem())
 		g.read("item", t.Elem())
-		g.line("%s = append(%[1]s, item)\n}", v)
+		g.line("items = append(items, item)\n}\n%s = append(%s{}, items...)", v, t)
 	default:
 		g.line("r.require(false)")
 	}
