@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/protocol/quickjson"
 )
 
 // checkTimeout is one coordinator's time to answer an ask or a submission. It outlasts the
@@ -56,9 +55,7 @@ func (s *service[T]) call(ctx context.Context, w wish, in any) (_ *T, from strin
 
 func (s *service[T]) attempt(ctx context.Context, base string, connected func(), body []byte, answer *T) error {
 	if streams := s.client.streams; streams != nil && len(body) <= api.MaxCheckBytes { // A longer one could end the stream.
-		if said, err := streams.call(ctx, base, s.word, body); err == nil {
-			return quickjson.Unmarshal(said, answer)
-		} else if !errors.Is(err, errNoStream) {
+		if err := streams.call(ctx, base, s.word, body, answer); !errors.Is(err, errNoStream) {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ func (c *Client) Challenge(ctx context.Context, ask api.Ask) (*api.Challenge, er
 // Submit hands in reports and returns the challenge's one verdict. It repeats the submission
 // until it gets the verdict or a refusal, ctx ends, or a challenge's whole life has passed.
 func (c *Client) Submit(ctx context.Context, submission api.Submission) (*api.Verdict, error) {
-	return Retry(ctx, api.ChallengeLife, func(ctx context.Context) (*api.Verdict, error) { return c.SubmitOnce(ctx, submission) })
+	return repeat(ctx, api.ChallengeLife, func(ctx context.Context) (*api.Verdict, error) { return c.SubmitOnce(ctx, submission) })
 }
 
 // SubmitOnce is one round of Submit: it tries each coordinator at most once.

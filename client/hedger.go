@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A call is hedged after a round trip and three times what such calls usually take, within these bounds.
@@ -27,7 +30,7 @@ type hedger struct {
 	usual       time.Duration // a moving mean
 	budget      budget
 	pausedUntil time.Time
-	unhedged    map[*flight]bool
+	unhedged    []*flight // and some that have ended
 	suspects    map[*coordinator]suspect
 }
 
@@ -36,6 +39,7 @@ type flight struct {
 	to     *coordinator
 	sentAt time.Time
 	hedge  func(*flight)
+	ended  bool
 }
 
 // A suspect is a coordinator that has been overtaken since it last answered in good time.
@@ -46,7 +50,7 @@ type suspect struct {
 }
 
 func newHedger() *hedger {
-	return &hedger{unhedged: map[*flight]bool{}, suspects: map[*coordinator]suspect{}}
+	return &hedger{suspects: map[*coordinator]suspect{}}
 }
 
 func (h *hedger) slow(c *coordinator) bool { return h.suspects[c].overtaken >= slowAfter }
@@ -62,7 +66,7 @@ func (h *hedger) delay(c *coordinator) time.Duration {
 }
 
 func (h *hedger) sent(f *flight) {
-	h.unhedged[f] = true
+	h.unhedged = append(h.unhedged, f)
 	if s := h.suspects[f.to]; h.slow(f.to) {
 		s.trialGap = min(2*s.trialGap, mostTrialGap)
 		s.trialAt = f.sentAt.Add(s.trialGap)
@@ -71,7 +75,7 @@ func (h *hedger) sent(f *flight) {
 }
 
 func (h *hedger) ended(f *flight, succeeded bool, now time.Time) {
-	delete(h.unhedged, f)
+	f.ended = true
 	if !succeeded {
 		return
 	}
@@ -102,14 +106,17 @@ func (h *hedger) pause(retryAt time.Time) {
 
 // due returns the flights to hedge now.
 func (h *hedger) due(now time.Time) (late []*flight) {
+	h.unhedged = slices.DeleteFunc(h.unhedged, func(f *flight) bool { return f.ended })
 	if now.Before(h.pausedUntil) {
 		return nil
 	}
-	for f := range h.unhedged {
-		if waited := now.Sub(f.sentAt); waited >= leastHedgeDelay && waited >= h.delay(f.to) && (h.slow(f.to) || h.budget.spend(hedgeBurst, answersPerHedge)) {
-			delete(h.unhedged, f)
+	h.unhedged = slices.DeleteFunc(h.unhedged, func(f *flight) bool {
+		waited := now.Sub(f.sentAt)
+		isLate := waited >= leastHedgeDelay && waited >= h.delay(f.to) && (h.slow(f.to) || h.budget.spend(hedgeBurst, answersPerHedge))
+		if isLate {
 			late = append(late, f)
 		}
-	}
+		return isLate
+	})
 	return late
 }

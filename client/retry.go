@@ -46,7 +46,12 @@ func (b *budget) spend(burst, cost int) bool {
 
 // Retry repeats a call until it gets an answer or a refusal, ctx ends, or patience has passed.
 func Retry[T any](ctx context.Context, patience time.Duration, call func(context.Context) (T, error)) (T, error) {
-	ctx, giveUp := Once(ctx), time.Now().Add(patience)
+	return repeat(Once(ctx), patience, call)
+}
+
+// repeat is Retry for a call that needs no Idempotency-Key.
+func repeat[T any](ctx context.Context, patience time.Duration, call func(context.Context) (T, error)) (T, error) {
+	giveUp := time.Now().Add(patience)
 	for {
 		answer, err := call(ctx)
 		pause, again := RetryPause(err)
@@ -61,9 +66,12 @@ func Retry[T any](ctx context.Context, patience time.Duration, call func(context
 
 // RetryPause says whether a call that returned err is worth repeating, and after how long.
 func RetryPause(err error) (time.Duration, bool) {
+	if err == nil {
+		return 0, false
+	}
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		return problem.RetryAfter(), problem.Temporary()
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return lostPause/2 + rand.N(lostPause), err != nil && !untrusted
+	return lostPause/2 + rand.N(lostPause), !untrusted
 }

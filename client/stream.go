@@ -12,12 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/proxy"
 	"regioncheck/internal/protocol/calls"
+	"regioncheck/internal/protocol/quickjson"
 )
 
 const (
@@ -36,6 +35,9 @@ const (
 	plainFor, plainBriefly = time.Minute, 2 * time.Second
 	// maxAnswerBytes is far more than a coordinator puts in one message.
 	maxAnswerBytes = 64 << 20
+	longestLine    = api.MaxCheckBytes + 32
+	// A stream with busyStream unanswered calls sends once in a turn, since a message costs both ends more than a call in it does.
+	busyStream, turn = 8, time.Millisecond
 )
 
 var (
@@ -43,6 +45,9 @@ var (
 	errProxyFailed = fmt.Errorf("%w for now", errNoStream)
 	errClosed      = errors.New("the stream to the coordinator was closed")
 )
+
+// Turns count from epoch, so that all streams' end together, and wake the process once.
+var epoch = time.Now()
 
 // A stream carries calls to one coordinator. Those that are made while a message is being written share the next.
 type stream struct {
@@ -56,6 +61,8 @@ type stream struct {
 	unsent []*call
 	open   map[uint64]*call
 	lastID uint64
+	// holding says that the writer is waiting for the turn to end.
+	holding bool
 	// A stream that is opened beside others is proven once trial, a ping, has succeeded. Any other is once it has connected.
 	trial *call
 	// It is quiet while a call has waited for quietAfter with no word from the coordinator.
@@ -67,25 +74,26 @@ type stream struct {
 type call struct {
 	id     uint64
 	word   string
-	body   []byte // which becomes the answer's
+	body   []byte
+	answer any // which the reader fills, unless it is nil
 	madeAt time.Duration
 	done   chan error
 }
 
-// call returns the JSON of the answer, or the coordinator's problem, or errNoStream.
-func (all *streams) call(ctx context.Context, base, word string, body []byte) ([]byte, error) {
+// call fills the answer, or returns the coordinator's problem, or errNoStream. After an error the answer must be left alone.
+func (all *streams) call(ctx context.Context, base, word string, body []byte, answer any) error {
 	all.mu.Lock()
 	s := all.choose(base)
 	if s == nil {
 		all.mu.Unlock()
-		return nil, errNoStream
+		return errNoStream
 	}
 	c := s.add(word, body)
-	s.usedAt = s.now
+	c.answer, s.usedAt = answer, s.now
 	all.mu.Unlock()
 	select {
 	case err := <-c.done:
-		return c.body, err
+		return err
 	case <-ctx.Done():
 	}
 	all.mu.Lock()
@@ -94,7 +102,7 @@ func (all *streams) call(ctx context.Context, base, word string, body []byte) ([
 		s.retire()
 		s.end(errSilent) // A new connection is quicker than TCP to notice a healed network.
 	}
-	return nil, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 // add needs mu.
@@ -102,11 +110,23 @@ func (s *stream) add(word string, body []byte) *call {
 	s.lastID++
 	c := &call{id: s.lastID, word: word, body: body, madeAt: s.now, done: make(chan error, 1)}
 	s.open[c.id], s.unsent = c, append(s.unsent, c)
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wakeWriter()
 	return c
+}
+
+// wakeWriter does so if there is a call that should not wait. It needs mu.
+func (s *stream) wakeWriter() {
+	if len(s.unsent) > 0 && (!s.holding || !s.busy()) {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// busy reports whether the coordinator has so many of the stream's calls that it will not miss the unsent ones. It needs mu.
+func (s *stream) busy() bool {
+	return len(s.open)-len(s.unsent) >= max(busyStream, 2*len(s.unsent))
 }
 
 // finish needs mu.
@@ -161,13 +181,13 @@ func (s *stream) run() {
 // connect makes the stream's connection. With one URL nothing else would end a handshake that hangs, as one does that a
 // load balancer has passed to a frozen coordinator. So others are tried beside it, until the upgrade has been
 // sent, which has its own short limit.
-func (s *stream) connect(trusting *http.Transport) (*websocket.Conn, error) {
+func (s *stream) connect(trusting *http.Transport) (*socket, error) {
 	if !s.oneURL {
 		return s.dial(s.ctx, trusting)
 	}
 	var upgrading atomic.Bool
 	traced := httptrace.WithClientTrace(s.ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { upgrading.Store(true) }})
-	return redial(traced, (*websocket.Conn).CloseNow, func(ctx context.Context) (*websocket.Conn, error) {
+	return redial(traced, (*socket).CloseNow, func(ctx context.Context) (*socket, error) {
 		if upgrading.Load() {
 			return nil, errClosed
 		}
@@ -175,18 +195,15 @@ func (s *stream) connect(trusting *http.Transport) (*websocket.Conn, error) {
 	})
 }
 
-func (s *stream) dial(ctx context.Context, trusting *http.Transport) (*websocket.Conn, error) {
+func (s *stream) dial(ctx context.Context, trusting *http.Transport) (*socket, error) {
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, callKey{}, s.ctx), connectTimeout)
 	defer cancel()
 	upgrading := trusting.Clone() // It waits behind no request for a connection.
 	upgrading.ResponseHeaderTimeout = upgradeTimeout
 	defer upgrading.CloseIdleConnections()
-	conn, response, err := websocket.Dial(ctx, s.base+calls.Path, &websocket.DialOptions{ //nolint:bodyclose // Dial does.
-		HTTPClient: proxy.Client(upgrading), HTTPHeader: s.header, Subprotocols: []string{calls.Subprotocol},
-	})
+	conn, response, err := dialSocket(ctx, upgrading, s.base, s.header) //nolint:bodyclose // The library does.
 	switch {
 	case err == nil:
-		conn.SetReadLimit(maxAnswerBytes)
 		return conn, nil
 	case response == nil:
 		return nil, err
@@ -239,16 +256,21 @@ func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 	}
 }
 
-func (s *stream) write(conn *websocket.Conn) error {
+func (s *stream) write(conn *socket) error {
 	var message []byte
+	turnEnd := time.NewTimer(0)
 	for {
 		if message = s.nextMessage(message[:0]); len(message) > 0 {
-			if err := conn.Write(context.Background(), websocket.MessageText, message); err != nil {
+			if err := conn.send(message); err != nil {
 				return err
 			}
-			continue
+		}
+		turnEnd.Stop()
+		if s.hold(len(message)) {
+			turnEnd.Reset(turn - time.Since(epoch)%turn)
 		}
 		select {
+		case <-turnEnd.C:
 		case <-s.wake:
 			runtime.Gosched() // Callers that are ready to run add their calls first.
 		case <-s.ctx.Done():
@@ -257,21 +279,37 @@ func (s *stream) write(conn *websocket.Conn) error {
 	}
 }
 
-// nextMessage appends as many unsent calls as are sure to fit. It skips those that have been given up.
-func (s *stream) nextMessage(message []byte) []byte {
-	const longestLine = api.MaxCheckBytes + 32
+// hold reports whether the message that follows one of that size waits for the turn to end.
+func (s *stream) hold(sent int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for ; len(s.unsent) > 0 && len(message)+longestLine <= calls.MaxMessageBytes; s.unsent = s.unsent[1:] {
-		if c := s.unsent[0]; s.open[c.id] != nil {
+	s.holding = sent > 0 && sent+longestLine <= calls.MaxMessageBytes && s.busy()
+	select {
+	case <-s.wake:
+	default:
+	}
+	s.wakeWriter()
+	return s.holding
+}
+
+// nextMessage appends as many unsent calls as are sure to fit. It skips those that have been given up.
+func (s *stream) nextMessage(message []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := 0
+	for ; taken < len(s.unsent) && len(message)+longestLine <= calls.MaxMessageBytes; taken++ {
+		if c := s.unsent[taken]; s.open[c.id] != nil {
 			message = calls.Append(message, c.word, c.id, c.body)
 		}
 	}
+	s.unsent = slices.Delete(s.unsent, 0, taken)
 	return message
 }
 
-func (s *stream) read(conn *websocket.Conn) error {
+// read also decodes the answers, while their bytes are at hand. That spares a copy, and callers a deep stack.
+func (s *stream) read(conn *socket) error {
 	var buffer bytes.Buffer
+	var answered []answered
 	for {
 		buffer.Reset()
 		_, message, err := conn.Reader(context.Background())
@@ -279,7 +317,11 @@ func (s *stream) read(conn *websocket.Conn) error {
 			_, err = buffer.ReadFrom(message)
 		}
 		if err == nil {
-			err = s.deliver(bytes.Clone(buffer.Bytes()))
+			answered, err = s.deliver(buffer.Bytes(), answered[:0])
+			for _, a := range answered {
+				a.done <- quickjson.Unmarshal(a.said, a.answer)
+			}
+			clear(answered)
 		}
 		if err != nil {
 			return fmt.Errorf("the stream to %s ended: %w", s.base, err)
@@ -287,27 +329,36 @@ func (s *stream) read(conn *websocket.Conn) error {
 	}
 }
 
-func (s *stream) deliver(message []byte) error {
+// An answered call is no longer open, and waits for what was said to be decoded.
+type answered struct {
+	*call
+	said []byte
+}
+
+// deliver ends the calls that a message answers, but for those that it appends to toDecode.
+func (s *stream) deliver(message []byte, toDecode []answered) ([]answered, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heardAt, s.quiet = s.now, false
 	for line := range bytes.Lines(message) {
 		word, id, body, err := calls.Parse(line)
 		if err != nil {
-			return err
+			return toDecode, err
 		}
 		switch c := s.open[id]; {
 		case string(word) == calls.Bye:
 			s.retire()
+		case c != nil && string(word) == calls.OK && c.answer != nil:
+			delete(s.open, id)
+			toDecode = append(toDecode, answered{c, body})
 		case c != nil && string(word) == calls.OK:
-			c.body = body
 			if s.finish(c, nil); c == s.trial {
 				s.lanes.prove(s)
 			}
 		case c != nil && string(word) == calls.Problem:
 			problem := new(api.Problem)
 			if err := json.Unmarshal(body, problem); err != nil {
-				return err
+				return toDecode, err
 			}
 			if s.finish(c, problem); c.word == calls.Ping || s.shouldMove(problem) {
 				s.retire()
@@ -317,5 +368,5 @@ func (s *stream) deliver(message []byte) error {
 	if s.retired {
 		s.retire()
 	}
-	return nil
+	return toDecode, nil
 }
