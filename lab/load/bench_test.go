@@ -164,32 +164,53 @@ func atRates(b *testing.B, bench func(b *testing.B, rate int)) {
 
 var cannedReports = slices.Repeat([][]byte{make([]byte, 90)}, 5)
 
-// BenchmarkBackend is a tenant's backend that does nothing but check, with a goroutine for each. Run it with -benchtime 1x.
+// timeBackend keeps its goroutines for later checks, as a server keeps one for each connection.
+func timeBackend(b *testing.B, rate int, check func() error) {
+	b.Helper()
+	waker, err := newWaker()
+	require.NoError(b, err)
+	defer waker.Close()
+	timeChecks(b, func(ended func(time.Duration, bool)) {
+		var all sync.WaitGroup
+		var idle players[link.Time]
+		for n, began := 0, link.Now(); n < benchSeconds*rate; n++ {
+			due := new(began + time.Duration(n)*time.Second/time.Duration(rate))
+			if waker.sleepUntil(b.Context(), *due); !idle.offer(due) {
+				all.Go(func() {
+					for next := make(chan *link.Time, 1); due != nil; due = idle.await(next) {
+						err := check()
+						ended(link.Now()-*due, err == nil)
+					}
+				})
+			}
+		}
+		idle.close()
+		all.Wait()
+	})
+}
+
+// BenchmarkBackend is a tenant's backend that does nothing but check. Run it with -benchtime 1x.
 func BenchmarkBackend(b *testing.B) {
 	atRates(b, func(b *testing.B, rate int) {
 		urls, roots := startCanned(b)
 		c, err := client.New(client.Config{URLs: urls, RootCAs: roots, APIKey: "key"})
 		require.NoError(b, err)
 		defer c.Close()
-		waker, err := newWaker()
-		require.NoError(b, err)
-		defer waker.Close()
 		ask := api.Ask{Region: "US-OH", Subject: "bettor-829357", SubjectKey: strings.Repeat("k", 51), Hint: &api.Point{Lat: 39.83758227285113, Lon: -84.96490162162632}}
-		timeChecks(b, func(ended func(time.Duration, bool)) {
-			var all sync.WaitGroup
-			for n, began := 0, link.Now(); n < benchSeconds*rate; n++ {
-				due := began + time.Duration(n)*time.Second/time.Duration(rate)
-				waker.sleepUntil(b.Context(), due)
-				all.Go(func() {
-					_, err := c.Check(context.Background(), ask, func(context.Context, *api.Challenge) (api.Submission, error) {
-						time.Sleep(measuring)
-						return api.Submission{Reports: cannedReports}, nil
-					})
-					ended(link.Now()-due, err == nil)
-				})
-			}
-			all.Wait()
+		timeBackend(b, rate, func() error {
+			_, err := c.Check(context.Background(), ask, func(context.Context, *api.Challenge) (api.Submission, error) {
+				time.Sleep(measuring)
+				return api.Submission{Reports: cannedReports}, nil
+			})
+			return err
 		})
+	})
+}
+
+// BenchmarkNoClient is the part of BenchmarkBackend that is not the client's.
+func BenchmarkNoClient(b *testing.B) {
+	atRates(b, func(b *testing.B, rate int) {
+		timeBackend(b, rate, func() error { time.Sleep(measuring); return nil })
 	})
 }
 

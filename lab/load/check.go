@@ -89,6 +89,7 @@ func (c *check) begin(ctx context.Context) (j job, ask api.Ask, err error) {
 func (c *check) finish(ctx context.Context, j job, ask api.Ask) error {
 	sent := link.Now()
 	c.line.LateMs = link.Millis(sent - c.due)
+	c.generator.late.note(sent - c.due)
 	challenge, err := c.tenant.backend.Challenge(ctx, ask)
 	if c.line.Prepared, c.line.Unused = len(ask.Prepared), link.Unused(ask.Prepared, challenge); err != nil {
 		c.note(sent, nil, err)
@@ -162,7 +163,7 @@ func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err 
 	// Half of the trip comes first, or the reports would be older than real ones when they are submitted.
 	trip, outward := c.tripToBackend(j), time.Duration(0)
 	if trip > 0 {
-		_ = sleep.For(ctx, trip/2)
+		time.Sleep(trip / 2)
 		outward = link.Now() - issued
 	}
 	m, err := c.generator.exchanges(ctx, challenge, j)
@@ -180,8 +181,10 @@ func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err 
 	c.line.ProverMs = m.ProverMs
 	c.line.HoldMs = link.Millis(c.hold)
 	// The real trip to a line or a station and back was a part of the one to the backend.
-	if rest := c.hold + max(0, trip-outward-m.Crossed); rest > 0 {
-		_ = sleep.For(ctx, rest)
+	if rest := trip - outward - m.Crossed; c.hold > 0 {
+		_ = sleep.For(ctx, c.hold+max(0, rest))
+	} else {
+		time.Sleep(rest)
 	}
 	return ctx.Err()
 }

@@ -26,7 +26,8 @@ type crowd struct {
 	seed   uint64
 	name   string // begins every subject's name
 	homes  []home
-	weight world.Weights // of homes
+	weight world.Weights              // of homes
+	rankAt func(quantile float64) int // of a subject
 }
 
 // home is a region and those who claim it.
@@ -60,6 +61,7 @@ func newCrowds(s *scenario.Scenario) ([]*crowd, error) {
 	var crowds []*crowd
 	for i, stream := range s.Load {
 		c := &crowd{stream: stream, seed: link.Mix(s.Seed, uint64(i)), name: fmt.Sprintf("s%d-", i+1)}
+		c.rankAt = zipf(stream.Subjects, stream.Zipf)
 		weights := stream.Regions
 		if len(weights) == 0 {
 			weights = naturalWeights(stream.From)
@@ -132,7 +134,7 @@ func (c *crowd) draw(rng *rand.Rand) member {
 		}
 	}
 	if c.stream.From == scenario.FromPlaces {
-		m.number = zipf(rng, c.stream.Subjects, c.stream.Zipf)
+		m.number = c.rankAt(rng.Float64())
 	} else {
 		at := c.weight.Draw(rng)
 		m.number = rng.IntN(len(c.homes[at].servers))*len(c.homes) + at
@@ -187,19 +189,20 @@ func (h *home) trueSite(rng *rand.Rand) geo.Point {
 	}
 }
 
-// zipf draws a rank from 1 to n, with chances in proportion to the area under x^-skew from rank-½ to rank+½.
-// The standard library's needs a skew above 1.
-func zipf(rng *rand.Rand, n int, skew float64) int { return ZipfAt(rng.Float64(), n, skew) }
+// zipf returns the rank, from 1 to n, at each quantile u. Its chances are in proportion to the area under x^-skew from
+// rank-½ to rank+½. The standard library's needs a skew above 1.
+func zipf(n int, skew float64) func(u float64) int {
+	low, high, e := 0.5, float64(n)+0.5, 1-skew
+	rank := func(x float64) int { return min(max(int(math.Round(x)), 1), n) }
+	if math.Abs(e) <= 1e-9 {
+		return func(u float64) int { return rank(low * math.Pow(high/low, u)) }
+	}
+	from, to := math.Pow(low, e), math.Pow(high, e)
+	return func(u float64) int { return rank(math.Pow((1-u)*from+u*to, 1/e)) }
+}
 
 // ZipfAt returns the rank, from 1 to n, at the quantile u of a Zipf distribution.
-func ZipfAt(u float64, n int, skew float64) int {
-	low, high := 0.5, float64(n)+0.5
-	x := low * math.Pow(high/low, u)
-	if e := 1 - skew; math.Abs(e) > 1e-9 {
-		x = math.Pow((1-u)*math.Pow(low, e)+u*math.Pow(high, e), 1/e)
-	}
-	return min(max(int(math.Round(x)), 1), n)
-}
+func ZipfAt(u float64, n int, skew float64) int { return zipf(n, skew)(u) }
 
 // near draws a point evenly from a disc.
 func near(centre geo.Point, km float64, rng *rand.Rand) geo.Point {

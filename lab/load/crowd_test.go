@@ -68,7 +68,7 @@ func TestZipfFavoursTheFirstRanks(t *testing.T) {
 	for _, skew := range []float64{0, 0.8, 1} {
 		counts, total := make([]float64, n+1), 0.0
 		for range draws {
-			counts[zipf(rng, n, skew)]++
+			counts[ZipfAt(rng.Float64(), n, skew)]++
 		}
 		for rank := 1; rank <= n; rank++ {
 			total += math.Pow(float64(rank), -skew)

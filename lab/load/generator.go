@@ -62,6 +62,7 @@ type Generator struct {
 	tenants  map[caller]*tenant
 	clients  []*client.Client // all of the tenants'
 	liars    sync.Map         // a verifier's id to its cheat.Liar
+	late     lateness
 	// exchanges is measure, unless a benchmark leaves the verifiers out.
 	exchanges func(context.Context, *api.Challenge, job) (measured, error)
 }

@@ -10,14 +10,14 @@ import (
 
 func TestPlayersBeyondTheIdleLimitEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		idle := &players{next: make(chan *arrival)}
-		defer close(idle.next)
+		idle := new(players[arrival])
+		defer idle.close()
 		var alive, played atomic.Int32
 		for range 10 * mostIdle {
 			alive.Add(1)
 			go func() {
 				defer alive.Add(-1)
-				for idle.await() != nil {
+				for own := make(chan *arrival, 1); idle.await(own) != nil; {
 					played.Add(1)
 				}
 			}()

@@ -1,9 +1,11 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,21 +22,36 @@ import (
 // lastSubmitters is how many of the resubmissions after the last fault are open at once.
 const lastSubmitters = 128
 
-// startAtOnce is the most checks that one goroutine starts.
-const startAtOnce = 64
+// Checks that are due within a turn of each other start together, since waking for each would cost more than playing it.
+// They are late by half of it on average, which counts in their wait. A stream of under busyRate a second has no turns.
+const turn, busyRate = time.Millisecond, 2000
 
 // ballast is memory that is never touched, and so is never really there. It makes the collector run every few seconds
 // and not many times a second, each time scanning the stack of every open check.
 const ballast = 256 << 20
+
+// timeToWarm is enough for warmHeap.
+const timeToWarm = 2 * time.Second
+
+// warmHeap touches the memory that the load will go through between two collections. A virtual machine's host finds
+// each page when it is first used, which would otherwise hold up checks just as the rate rises.
+func warmHeap() {
+	const piece = 1 << 20
+	pieces := make([][]byte, ballast/piece)
+	for i := range pieces {
+		pieces[i] = bytes.Repeat([]byte{1}, piece)
+	}
+	runtime.GC()
+}
 
 // Plan is one load.
 type Plan struct {
 	Scenario *scenario.Scenario
 	// Scale multiplies every rate. Zero means 1.
 	Scale float64
-	// Share, from 0, is this generator's part among Shares of them. Together they play exactly the checks that one
-	// would, and each subject stays with one. Zero Shares means 1.
-	Share, Shares int
+	// Share returns this generator's part of the checks that begin in each Period, from 0. Several whose parts come from
+	// one Dealer play exactly the checks that one would. Nil means all.
+	Share func(ctx context.Context, period int) (Share, error)
 	// Start is when the load begins, and what the history's times count from. Zero means now.
 	Start time.Time
 	// Healed is closed when the last fault has healed. Nil means that there is none.
@@ -63,9 +80,8 @@ type resubmission struct {
 // Run plays a load, and returns its checks in the order that they were due once all have ended. Arrivals never wait
 // for answers. Provable is left for MarkProvable, which takes every core.
 func (g *Generator) Run(ctx context.Context, plan Plan) ([]history.Check, error) {
-	plan.Scale, plan.Shares = cmp.Or(plan.Scale, 1), cmp.Or(plan.Shares, 1)
-	if plan.Scale < 0 || plan.Share < 0 || plan.Share >= plan.Shares {
-		return nil, fmt.Errorf("cannot play share %d of %d at scale %g", plan.Share, plan.Shares, plan.Scale)
+	if plan.Scale = cmp.Or(plan.Scale, 1); plan.Scale < 0 {
+		return nil, fmt.Errorf("cannot play at scale %g", plan.Scale)
 	}
 	crowds, err := newCrowds(plan.Scenario)
 	if err != nil {
@@ -75,6 +91,9 @@ func (g *Generator) Run(ctx context.Context, plan Plan) ([]history.Check, error)
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	defer runtime.KeepAlive(make([]byte, ballast))
+	if time.Until(plan.Start) > timeToWarm {
+		warmHeap()
+	}
 	for _, c := range crowds {
 		r.open.Go(func() { r.stream(ctx, c) })
 	}
@@ -88,7 +107,7 @@ func (g *Generator) Run(ctx context.Context, plan Plan) ([]history.Check, error)
 	return checks, err
 }
 
-// stream starts a crowd's checks. Starting a goroutine can mean waking a thread, so it leaves that to others.
+// stream starts a crowd's checks.
 func (r *run) stream(ctx context.Context, c *crowd) {
 	waker, err := newWaker()
 	if err != nil {
@@ -96,41 +115,40 @@ func (r *run) stream(ctx context.Context, c *crowd) {
 		return
 	}
 	defer func() { _ = waker.Close() }()
-	idle := &players{next: make(chan *arrival)}
-	var starting sync.WaitGroup
-	defer func() { starting.Wait(); close(idle.next) }()
-	var waiting []*arrival
-	start := func() {
-		due := waiting
-		waiting = nil
-		starting.Go(func() {
-			for _, a := range due {
-				if !idle.offer(a) {
-					r.open.Go(func() { r.player(ctx, c, a, idle) })
-				}
-			}
-		})
-	}
-	for a := range c.arrivals(r.Scenario.Seconds, r.Scale) {
-		if int(c.place(a.member)*float64(r.Shares)) != r.Share {
-			continue
-		}
-		if begin := r.origin + a.at - scenario.Duration(c.stream.PrepareSeconds); begin > link.Now() || len(waiting) == startAtOnce {
-			if start(); !waker.sleepUntil(ctx, begin) {
+	idle := new(players[arrival])
+	defer idle.close()
+	share, sharedUntil := Share{0, 1}, time.Duration(math.MinInt64)
+	for drawn := range c.arrivals(r.Scenario.Seconds, r.Scale) {
+		begin := drawn.at - scenario.Duration(c.stream.PrepareSeconds)
+		if r.Share != nil && begin >= sharedUntil {
+			period := max(begin, 0) / Period
+			if share, err = r.Share(ctx, int(period)); err != nil {
+				r.fail(err)
 				return
 			}
+			sharedUntil = (period + 1) * Period
 		}
-		waiting = append(waiting, &a)
+		if place := c.place(drawn.member); place < share.From || place >= share.To {
+			continue
+		}
+		if c.stream.Rate.At(drawn.at.Seconds())*r.Scale >= busyRate {
+			begin = begin.Truncate(turn) + turn
+		}
+		if !waker.sleepUntil(ctx, r.origin+begin) {
+			return
+		}
+		if a := new(drawn); !idle.offer(a) {
+			r.open.Go(func() { r.player(ctx, c, a, idle) })
+		}
 	}
-	start()
 }
 
 // player plays one check after another.
-func (r *run) player(ctx context.Context, c *crowd, first *arrival, idle *players) {
+func (r *run) player(ctx context.Context, c *crowd, first *arrival, idle *players[arrival]) {
 	// Every wait locks its context's channel, so each player has a context of its own.
 	own, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for a := first; a != nil; a = idle.await() {
+	for a, next := first, make(chan *arrival, 1); a != nil; a = idle.await(next) {
 		r.play(own, ctx, c, a)
 	}
 }

@@ -96,9 +96,9 @@ func TestRunRecordsWhatTheClusterSaid(t *testing.T) {
 func TestSharesAddUpToTheWhole(t *testing.T) {
 	cluster, g := start(t)
 	cluster.Intercept = func(*http.Request) *api.Problem { return api.RetryLater(api.CodeOverloaded, time.Second, "full") }
-	s := scenarioOf(t, 0.3, inColorado+`"cheaters": {"outside": 0.3}`)
-	play := func(share, shares int) (seen [][3]float64) {
-		checks, err := g.Run(t.Context(), Plan{Scenario: s, Scale: 2, Share: share, Shares: shares})
+	s := scenarioOf(t, 0.5, inColorado+`"cheaters": {"outside": 0.3}`)
+	play := func(share func(context.Context, int) (Share, error)) (seen [][3]float64) {
+		checks, err := g.Run(t.Context(), Plan{Scenario: s, Scale: 2, Share: share})
 		require.NoError(t, err)
 		require.NotEmpty(t, checks)
 		for _, c := range checks {
@@ -109,9 +109,13 @@ func TestSharesAddUpToTheWhole(t *testing.T) {
 		}
 		return seen
 	}
-	assert.ElementsMatch(t, play(0, 0), slices.Concat(play(0, 3), play(1, 3), play(2, 3)))
-	_, err := g.Run(t.Context(), Plan{Scenario: s, Share: 3, Shares: 3})
-	assert.ErrorContains(t, err, "share 3 of 3")
+	dealt := [][]Share{{{0, 0.2}, {0.2, 0.5}, {0.5, 1}}, {{0, 0.6}, {0.6, 0.7}, {0.7, 1}}}
+	of := func(host int) func(context.Context, int) (Share, error) {
+		return func(_ context.Context, period int) (Share, error) { return dealt[period][host], nil }
+	}
+	assert.ElementsMatch(t, play(nil), slices.Concat(play(of(0)), play(of(1)), play(of(2))))
+	_, err := g.Run(t.Context(), Plan{Scenario: s, Share: func(context.Context, int) (Share, error) { return Share{}, assert.AnError }})
+	assert.ErrorIs(t, err, assert.AnError, "checks that it cannot know of are never left out")
 }
 
 func TestSubmissionIsRepeatedUntilAVerdictOrARefusal(t *testing.T) {

@@ -81,7 +81,9 @@ func hearAll[T any](ctx context.Context, l *leader, hosts []Host, f fact[T]) []T
 // gatherAccounts sums up the hosts' accounts.
 func (l *leader) gatherAccounts(ctx context.Context) (all account) {
 	for i, theirs := range hearAll(ctx, l, l.Hosts, factAccount) {
-		all.Checks += theirs.Checks
+		if all.Checks += theirs.Checks; l.Hosts[i].Load && len(l.loadHosts()) > 1 {
+			l.say("%s played %d checks", l.Hosts[i].Name, theirs.Checks)
+		}
 		all.Faults = append(all.Faults, theirs.Faults...)
 		if i > 0 && theirs.Checks+len(theirs.Faults) > 0 {
 			all.Doubt = max(all.Doubt, theirs.Doubt+time.Microsecond)

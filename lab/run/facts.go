@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"regioncheck/lab/check/history"
+	"regioncheck/lab/load"
 	"regioncheck/lab/run/bulletin"
 	"regioncheck/lab/run/report"
 )
@@ -18,6 +19,8 @@ const (
 	factWelcome fact[welcome]       = "welcome" // the cluster runs, and verifiers may join
 	factReady   fact[bool]          = "ready"   // of a host
 	factStart   fact[time.Duration] = "start"   // when the load starts, from the board's epoch
+	factPace    fact[pace]          = "pace"    // of a load host, again and again
+	factShares  fact[[]load.Share]  = "shares"  // of a period
 	factVictims fact[[]string]      = "victims" // of a fault
 	factSecret  fact[[]byte]        = "secret"  // of a verifier that lies
 	factPlayed  fact[bool]          = "played"  // of a host: its last check has ended

@@ -212,7 +212,7 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	if h.station != nil {
 		h.station.Begin(start)
 	}
-	if len(h.Hosts) > 1 && (h.Load || h.station != nil) {
+	if len(h.Hosts) > 1 && h.station != nil && !h.Load {
 		// Each collection holds up this host's provers. On one machine the nodes need the memory.
 		defer debug.SetGCPercent(debug.SetGCPercent(600))
 	}

@@ -110,6 +110,7 @@ func (l *leader) conduct(ctx context.Context) error {
 	}
 	playing, playingCtx := errgroup.WithContext(ctx)
 	playing.Go(func() error { return l.play(playingCtx, start, victims) })
+	playing.Go(func() error { return l.deal(playingCtx, start) })
 	playing.Go(func() error { return l.watch(playingCtx, start) })
 	if g := l.Scenario.Greedy; g != nil {
 		job := greedy.Job{Greedy: *g, Cluster: l.install, APIKey: l.apiKeys[g.Tenant], Start: start, To: l.Scenario.Seconds}

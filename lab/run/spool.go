@@ -7,7 +7,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -102,13 +101,16 @@ func (h *host) playLoad(ctx context.Context, start time.Time, healed <-chan stru
 	steps, ctx := errgroup.WithContext(ctx)
 	writing, ended := context.WithCancel(ctx)
 	steps.Go(func() (err error) { h.account.Checks, err = h.spool.write(writing, start); return err })
+	plan := load.Plan{Scenario: h.Scenario, Scale: h.Scale, Start: start, Healed: healed, Ended: h.spool.add}
+	if len(h.loadHosts()) > 1 {
+		shares := bulletin.New()
+		plan.Share = h.ownShare(shares)
+		steps.Go(func() error { h.fetchShares(writing, shares); return nil })
+		steps.Go(func() error { h.tellPace(writing, start); return nil })
+	}
 	steps.Go(func() error {
 		defer ended()
-		shares := h.loadHosts()
-		_, err := h.generator.Run(ctx, load.Plan{
-			Scenario: h.Scenario, Scale: h.Scale, Share: slices.Index(shares, h.Host), Shares: len(shares),
-			Start: start, Healed: healed, Ended: h.spool.add,
-		})
+		_, err := h.generator.Run(ctx, plan)
 		return err
 	})
 	return steps.Wait()

@@ -2,8 +2,8 @@ package keys
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha512"
+	"fmt"
 	mathrand "math/rand/v2"
 	"sync"
 
@@ -13,7 +13,7 @@ import (
 	"regioncheck/internal/pki/sig"
 )
 
-// product is a random number, and the base point times it.
+// product is an arbitrary number, and the base point times it.
 type product struct {
 	secret  scalar.Scalar
 	point   curve.EdwardsPoint
@@ -30,7 +30,7 @@ func drawProducts(count int) []product {
 	table := make([]product, count)
 	for i := range table {
 		p := &table[i]
-		hashToScalar(&p.secret, []byte(rand.Text()))
+		hashToScalar(&p.secret, fmt.Append(nil, count, i))
 		p.encoded.SetEdwardsPoint(p.point.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &p.secret))
 	}
 	return table
@@ -41,7 +41,7 @@ func hashToScalar(s *scalar.Scalar, b []byte) {
 	_, _ = s.SetBytesModOrderWide(digest[:]) // fails only for another length
 }
 
-// Ed25519 returns the same key for a name as long as the process lasts. It is a sum of products.
+// Ed25519 returns the same key for a name, on every host. It is a sum of products.
 func Ed25519(name string) Pair {
 	const terms = 8 // which give over 2^48 sums
 	var secret scalar.Scalar
