@@ -46,9 +46,6 @@ var (
 	errClosed      = errors.New("the stream to the coordinator was closed")
 )
 
-// Turns count from epoch, so that all streams' end together, and wake the process once.
-var epoch = time.Now()
-
 // A stream carries calls to one coordinator. Those that are made while a message is being written share the next.
 type stream struct {
 	*streams
@@ -267,7 +264,7 @@ func (s *stream) write(conn *socket) error {
 		}
 		turnEnd.Stop()
 		if s.hold(len(message)) {
-			turnEnd.Reset(turn - time.Since(epoch)%turn)
+			turnEnd.Reset(turn - time.Duration(time.Now().UnixNano())%turn) // All streams' turns end together, and wake the process once.
 		}
 		select {
 		case <-turnEnd.C:

@@ -192,6 +192,7 @@ func timeBackend(b *testing.B, rate int, check func() error) {
 // BenchmarkBackend is a tenant's backend that does nothing but check. Run it with -benchtime 1x.
 func BenchmarkBackend(b *testing.B) {
 	atRates(b, func(b *testing.B, rate int) {
+		b.Helper()
 		urls, roots := startCanned(b)
 		c, err := client.New(client.Config{URLs: urls, RootCAs: roots, APIKey: "key"})
 		require.NoError(b, err)
@@ -210,6 +211,7 @@ func BenchmarkBackend(b *testing.B) {
 // BenchmarkNoClient is the part of BenchmarkBackend that is not the client's.
 func BenchmarkNoClient(b *testing.B) {
 	atRates(b, func(b *testing.B, rate int) {
+		b.Helper()
 		timeBackend(b, rate, func() error { time.Sleep(measuring); return nil })
 	})
 }
@@ -217,6 +219,7 @@ func BenchmarkNoClient(b *testing.B) {
 // BenchmarkGenerator plays the herd's largest tenant, with all but the exchanges. Run it with -benchtime 1x.
 func BenchmarkGenerator(b *testing.B) {
 	atRates(b, func(b *testing.B, rate int) {
+		b.Helper()
 		urls, roots := startCanned(b)
 		s, err := scenario.Load("herd")
 		require.NoError(b, err)

@@ -121,12 +121,12 @@ func (r *run) stream(ctx context.Context, c *crowd) {
 	for drawn := range c.arrivals(r.Scenario.Seconds, r.Scale) {
 		begin := drawn.at - scenario.Duration(c.stream.PrepareSeconds)
 		if r.Share != nil && begin >= sharedUntil {
-			period := max(begin, 0) / Period
-			if share, err = r.Share(ctx, int(period)); err != nil {
+			period := int(max(begin, 0) / Period)
+			if share, err = r.Share(ctx, period); err != nil {
 				r.fail(err)
 				return
 			}
-			sharedUntil = (period + 1) * Period
+			sharedUntil = time.Duration(period+1) * Period
 		}
 		if place := c.place(drawn.member); place < share.From || place >= share.To {
 			continue

@@ -52,6 +52,18 @@ func (r *reader) take(token string) bool {
 	return r.follows(token)
 }
 
+// mark is take for one character.
+func (r *reader) mark(c byte) bool {
+	if len(r.rest) > 0 && r.rest[0] <= ' ' {
+		r.skipSpace()
+	}
+	if len(r.rest) == 0 || r.rest[0] != c {
+		return false
+	}
+	r.rest = r.rest[1:]
+	return true
+}
+
 func (r *reader) follows(text string) bool {
 	if len(r.rest) < len(text) || string(r.rest[:len(text)]) != text {
 		return false
@@ -62,21 +74,22 @@ func (r *reader) follows(text string) bool {
 
 // begin opens an object or an array, and reports whether it has a part. more does so for each further one.
 func (r *reader) begin(brackets string) bool {
-	r.require(r.take(brackets[:1]))
-	return !r.declined && !r.take(brackets[1:])
+	r.require(r.mark(brackets[0]))
+	return !r.declined && !r.mark(brackets[1])
 }
 
 func (r *reader) more(brackets string) bool {
-	if r.take(",") {
+	if r.mark(',') {
 		return !r.declined
 	}
-	r.require(r.take(brackets[1:]))
+	r.require(r.mark(brackets[1]))
 	return false
 }
 
+// name need not be plain, since no other is a member's.
 func (r *reader) name() []byte {
-	name := r.text()
-	r.require(r.take(":"))
+	name := r.quoted()
+	r.require(r.mark(':'))
 	return name
 }
 
@@ -87,7 +100,13 @@ func (r *reader) once(given *uint64, bit uint64) {
 }
 
 func (r *reader) text() []byte {
-	r.require(r.take(`"`))
+	text := r.quoted()
+	r.require(plain(text))
+	return text
+}
+
+func (r *reader) quoted() []byte {
+	r.require(r.mark('"'))
 	end := bytes.IndexByte(r.rest, '"')
 	if end < 0 {
 		r.require(false)
@@ -95,15 +114,16 @@ func (r *reader) text() []byte {
 	}
 	text := r.rest[:end]
 	r.rest = r.rest[end+1:]
-	r.require(plain(text))
 	return text
 }
 
 func (r *reader) bytes() []byte {
-	if r.decoded == nil {
-		r.decoded = make([]byte, 0, base64.StdEncoding.DecodedLen(len(r.rest)))
+	const usualCount = 8
+	text := r.text()
+	if cap(r.decoded)-len(r.decoded) < base64.StdEncoding.DecodedLen(len(text)) || r.decoded == nil {
+		r.decoded = make([]byte, 0, base64.StdEncoding.DecodedLen(min(usualCount*len(text), len(text)+len(r.rest))))
 	}
-	all, err := base64.StdEncoding.AppendDecode(r.decoded, r.text())
+	all, err := base64.StdEncoding.AppendDecode(r.decoded, text)
 	r.require(err == nil)
 	b := all[len(r.decoded):len(all):len(all)]
 	r.decoded = all
