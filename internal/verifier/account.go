@@ -40,11 +40,9 @@ type account struct {
 	begun, refused uint64 // as beats tell them
 	share          *share
 
-	open       map[wire.ChallengeID]*exchange
-	timeouts   calendar // of open
-	remembered map[wire.ChallengeID]outcome
-	expiries   calendar // of remembered
-	shelf      shelf
+	open     map[wire.ChallengeID]*exchange
+	timeouts calendar // of open
+	spent    spent
 }
 
 func (a *account) urgeBeat() {
@@ -71,10 +69,10 @@ func (e *engine) join(name string, signer *sig.Signer) *account {
 	a := &account{
 		name: name, signer: signer, run: binary.BigEndian.Uint64(run[:]),
 		passKey: key, passes: wire.NewPassIssuer(key), rollKey: key.RollKey(),
-		stalled:    make(chan struct{}, 1),
-		share:      new(share),
-		open:       map[wire.ChallengeID]*exchange{},
-		remembered: map[wire.ChallengeID]outcome{},
+		stalled: make(chan struct{}, 1),
+		share:   new(share),
+		open:    map[wire.ChallengeID]*exchange{},
+		spent:   newSpent(),
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -122,7 +120,7 @@ func (e *engine) status(a *account) beat.Status {
 func (e *engine) held() (open, remembered int) {
 	for _, a := range e.accounts {
 		open += len(a.open)
-		remembered += len(a.remembered)
+		remembered += a.spent.len()
 	}
 	return open, remembered
 }
@@ -132,7 +130,7 @@ func (e *engine) held() (open, remembered int) {
 func (e *engine) hasRoom(a *account) bool {
 	fits := func(own, all, limit int) bool { return all < limit || own < limit/len(e.accounts) }
 	open, remembered := e.held()
-	return fits(len(a.open), open, maxOpen) && fits(len(a.remembered), remembered, maxRemembered)
+	return fits(len(a.open), open, maxOpen) && fits(a.spent.len(), remembered, maxRemembered)
 }
 
 // openPass returns a hello's pass and the account that it was issued for, or nil.

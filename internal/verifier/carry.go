@@ -22,7 +22,7 @@ const (
 	p256Debt, edwardsDebt = time.Millisecond, 3 * time.Millisecond
 	// mostDebt ends the carrying soon after the load has fallen.
 	mostDebt = 6 * time.Millisecond
-	// shelfSize is how many of the latest unchecked reports can be sent again: 2 s of one core's, in 15 MB.
+	// shelfSize is how many of the latest unchecked reports can be sent again: 2 s of one core's, in 23 MB.
 	shelfSize = 1 << 16
 	// mostSends is how often one of them is sent over UDP. It is three times as long as the answer that asks for it.
 	mostSends = 8
@@ -93,7 +93,7 @@ func (s *settler) signTogether() {
 	s.together = s.together[:0]
 }
 
-// A shelf keeps the latest carried answers, for reports that were lost. They are too long to keep until their passes expire.
+// A shelf keeps the latest unchecked reports, in case they were lost. They are too long to keep until their passes expire.
 type shelf struct {
 	ring  []shelved
 	count uint32
@@ -101,30 +101,33 @@ type shelf struct {
 
 type shelved struct {
 	wire.Carried
-	sends uint8
+	outcome outcome
+	sends   uint8
 }
 
 // put returns the number for get.
-func (s *shelf) put(c *wire.Carried) uint32 {
+func (s *shelf) put(x *exchange) uint32 {
 	if s.ring == nil {
 		s.ring = make([]shelved, shelfSize)
 	}
 	s.count++
-	s.ring[s.count%shelfSize] = shelved{Carried: *c}
+	s.ring[s.count%shelfSize] = shelved{Carried: x.carried, outcome: x.outcome}
 	return s.count
 }
 
-// get is for sending one. It returns nil if a later one has taken its place, or if it has gone over UDP too often.
-func (s *shelf) get(number uint32, overUDP bool) *wire.Carried {
+// get returns nil if a later one has taken its place.
+func (s *shelf) get(number uint32) *shelved {
 	if s.count-number >= shelfSize {
 		return nil
 	}
-	kept := &s.ring[number%shelfSize]
-	if overUDP {
-		if kept.sends == mostSends {
-			return nil
-		}
-		kept.sends++
+	return &s.ring[number%shelfSize]
+}
+
+// maySend counts one sending over UDP, unless there have been too many.
+func (kept *shelved) maySend() bool {
+	if kept.sends == mostSends {
+		return false
 	}
-	return &kept.Carried
+	kept.sends++
+	return true
 }

@@ -141,7 +141,7 @@ func TestACarriedReportIsRepeatedOnlyToTheAddressThatAnswered(t *testing.T) {
 	r.run(100 * ms)
 	assert.Equal(t, wire.Busy, victim.last().Refusal)
 
-	r.account.shelf.count += shelfSize - 1
+	r.account.spent.shelf.count += shelfSize - 1
 	r.willing(ms).measure()
 	c.got = nil
 	assert.Equal(t, wire.Busy, c.greet().Refusal, "a spent pass bought another exchange, or another's answers")

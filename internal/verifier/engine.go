@@ -35,6 +35,8 @@ const (
 	// unless it has waited longestQueue. That gives them time to react, and is less than a prover waits.
 	longQueue    = 20 * time.Millisecond
 	longestQueue = 150 * time.Millisecond
+	// lingering is how long a pass is remembered past its end, for the roll call of a last-minute submission.
+	lingering = 100 * time.Millisecond
 	// forgetBatch bounds the work of forgetting passes at one look.
 	forgetBatch = 4096
 	// expireBatch is about the most exchanges that run out of time together.
@@ -120,9 +122,7 @@ func (e *engine) look(due time.Duration) {
 	e.now = r.After
 	e.load.advance(e.now)
 	for _, a := range e.accounts {
-		for _, id := range a.expiries.due(e.now, forgetBatch) {
-			delete(a.remembered, id)
-		}
+		a.spent.forget(e.now, forgetBatch)
 	}
 }
 
@@ -182,8 +182,8 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		}
 		return
 	}
-	if o, ok := a.remembered[p.Challenge]; ok {
-		if !a.sendReport(from, p.Challenge, &o, out) {
+	if spent := a.spent.find(p.Challenge, e.now); spent != nil {
+		if !a.sendReport(from, p.Challenge, spent, out) {
 			refuse(wire.Busy, &e.counts.stale)
 		}
 		return
@@ -311,7 +311,7 @@ func (e *engine) departed(packets []stamp.Datagram) {
 func (e *engine) end(x *exchange, out *outbox) {
 	x.ended = true
 	x.carry = x.mayCarry && e.load.tooBusyToCheck(x.pass.KeyForm)
-	x.outcome = outcome{began: x.began, status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
+	x.outcome = outcome{status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
 	x.outcome.tcpMicros = x.tcpMicros
 	if x.data != nil {
 		x.outcome.limit, x.outcome.slow = x.data.limit, x.data.slow
@@ -337,18 +337,15 @@ func (e *engine) conclude(out *outbox) bool {
 	}
 	for _, x := range out.ended {
 		a, id := x.account, x.pass.Challenge
-		if x.outcome.status == wire.Unchecked {
-			x.outcome.shelved = a.shelf.put(&x.carried)
-		} else if x.mayCarry && x.outcome.status == wire.Measured {
+		spent := a.spent.add(x, endOf(x.pass)+lingering)
+		if x.mayCarry && x.outcome.status == wire.Measured {
 			e.load.optional++
 		}
 		if !x.silent {
-			a.sendReport(x.peer, id, &x.outcome, out)
+			a.sendReport(x.peer, id, spent, out)
 		}
 		e.load.reported(e.now - x.began)
 		e.counts.reports[x.outcome.status]++
-		a.remembered[id] = x.outcome
-		a.expiries.add(endOf(x.pass), id)
 		delete(a.open, id)
 	}
 	e.spare, out.ended = append(e.spare, out.ended...), out.ended[:0]
@@ -359,23 +356,32 @@ func (e *engine) conclude(out *outbox) bool {
 // to an address that is known to be real.
 func (e *engine) repeatReport(to peer, id wire.ChallengeID, out *outbox) {
 	for _, a := range e.accounts {
-		if o, ok := a.remembered[id]; ok && o.reachable && o.addr == to.Remote.Addr().As16() {
-			a.sendReport(to, id, &o, out)
+		spent := a.spent.find(id, e.now)
+		if spent == nil {
+			continue
+		}
+		if o, _ := a.spent.outcomeOf(spent); o != nil && o.reachable && o.addr == to.Remote.Addr().As16() {
+			a.sendReport(to, id, spent, out)
 			return
 		}
 	}
 }
 
 // sendReport returns false for an unchecked report that is no longer kept, or if the address may be forged: it is longer than a hello.
-func (a *account) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) bool {
+func (a *account) sendReport(to peer, id wire.ChallengeID, spent *spentPass, out *outbox) bool {
+	o, kept := a.spent.outcomeOf(spent)
+	if o == nil {
+		return false
+	}
 	var carried *wire.Carried
-	if o.status == wire.Unchecked {
+	if kept != nil {
 		if to.Stream == 0 && o.addr != to.Remote.Addr().As16() {
 			return false
 		}
-		if carried = a.shelf.get(o.shelved, to.Stream == 0); carried == nil {
+		if to.Stream == 0 && !kept.maySend() {
 			return false
 		}
+		carried = &kept.Carried
 	}
 	var buffer [wire.MaxReply]byte
 	out.send(to, wire.Packet{Kind: wire.KindReport, Challenge: id, Report: o.report(a.name, a.run, carried).Append(buffer[:0])}, false)

@@ -38,7 +38,7 @@ func TestOnePassBuysOneExchange(t *testing.T) {
 	r.run(time.Second)
 	assert.Equal(t, wire.BadPass, nearer.greet().Refusal)
 	assert.EqualValues(t, 1, r.status().Exchanges)
-	assert.Empty(t, r.account.remembered)
+	assert.Zero(t, r.account.spent.len())
 }
 
 func TestAnAbandonedExchangeSpendsItsPassAndIsForgotten(t *testing.T) {
@@ -59,8 +59,9 @@ func TestAnAbandonedExchangeSpendsItsPassAndIsForgotten(t *testing.T) {
 
 		r.run(api.ChallengeLife)
 		r.status()
-		assert.Empty(t, r.account.remembered)
-		assert.Empty(t, r.account.expiries.pages)
+		assert.Zero(t, r.account.spent.len())
+		assert.Empty(t, r.account.spent.index)
+		assert.Zero(t, r.account.spent.outcomes.len())
 	}
 }
 
@@ -180,7 +181,7 @@ func TestJunkAndForgedPassesLeaveNothingBehind(t *testing.T) {
 	assert.NotEmpty(t, flooder.got)
 	assert.Less(t, flooder.bytesGot, flooder.bytesSent)
 	assert.Empty(t, r.account.open)
-	assert.Len(t, r.account.remembered, 1)
+	assert.Equal(t, 1, r.account.spent.len())
 }
 
 func TestAFloodOfHellosCannotOpenMoreThanTheLimit(t *testing.T) {

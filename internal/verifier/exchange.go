@@ -68,10 +68,8 @@ func (p *probe) trip() time.Duration { return p.arrived - p.left + p.lost }
 // no pointer, so the collector never walks the table of them.
 type outcome struct {
 	rtt, limit time.Duration
-	began      time.Duration
 	addr       [16]byte
 	signature  [sig.Size]byte
-	shelved    uint32 // its number on the account's shelf, if it is wire.Unchecked
 	tcpMicros  uint32
 	status     wire.Status
 	// reachable says that the address answered a probe, and so was not forged.

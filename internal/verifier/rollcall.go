@@ -25,7 +25,10 @@ func (e *engine) answerRollCall(d *stamp.Datagram, out *outbox) bool {
 	p.Kind = wire.KindPresent
 	p.StalledUntil = status.StalledUntil
 	p.Clock = e.now
-	p.Began = a.remembered[p.Challenge].began
+	p.Began = 0
+	if spent := a.spent.find(p.Challenge, e.now); spent != nil {
+		p.Began = spent.began
+	}
 	out.add(d.Path, a.rollKey.Append(out.buffer, p), false)
 
 	if status.Interval() < a.beatInterval { // Admission should hear of a rush before an idle verifier's next beat.

@@ -191,7 +191,7 @@ func TestAPauseAsAReportLeavesAsksForABeatAtOnce(t *testing.T) {
 	r := newRig(t)
 	c := r.client(10 * ms)
 	r.Between = func() {
-		if len(r.account.remembered) > 0 {
+		if r.account.spent.len() > 0 {
 			r.Between = nil
 			assert.Empty(t, r.account.stalled)
 			r.Pass(60 * ms)
