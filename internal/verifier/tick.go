@@ -29,7 +29,9 @@ func (e *engine) starved(late time.Duration) {
 func (e *engine) rest(worker int, turn time.Duration) (pause time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	pause = max(0, e.load.period()-turn)
+	if period := e.load.period(); period > 0 {
+		pause = max(time.Nanosecond, period-turn)
+	}
 	e.pacing[worker] = pause > 0
 	e.keepTicking()
 	return pause

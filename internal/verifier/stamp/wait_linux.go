@@ -15,11 +15,13 @@ import (
 // Go's poller wakes a thread for every packet that a socket sends, receives or
 // stamps, whether or not anyone is waiting, and its timers are late by up to a
 // millisecond. So it is given only an epoll set, in which the socket or a timer
-// is armed for one event at a time.
+// is armed for one event at a time. During pauses the socket is not in the set at all, since the kernel would
+// still take the set's lock for every packet and stamp.
 type waiter struct {
 	set           *os.File
 	raw           syscall.RawConn
 	socket, timer int
+	watching      bool   // the socket is in the set
 	drain         func() // empties the socket's error queue
 
 	// The state of one wait. poll is ready, bound once.
@@ -40,7 +42,6 @@ func newWaiter(socket int, drain func()) (*waiter, error) {
 	}
 	err = errors.Join(
 		unix.SetNonblock(set, true),
-		unix.EpollCtl(set, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLONESHOT}),
 		unix.EpollCtl(set, unix.EPOLL_CTL_ADD, w.timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}),
 	)
 	w.set, w.poll = os.NewFile(uintptr(set), "epoll"), w.ready
@@ -59,13 +60,23 @@ func (w *waiter) Wait(pause time.Duration) error {
 // ready arms the set when first called, and collects its event. It looks at once,
 // since an event that is already in the set would not wake Go's poller again.
 func (w *waiter) ready(set uintptr) bool {
-	// Arming fails only on a closed descriptor, and close waits for this call.
+	// Setting the timer fails only on a closed descriptor, and close waits for this call.
 	switch {
 	case w.armed:
 	case w.pause > 0:
+		if w.watching {
+			w.watching = unix.EpollCtl(int(set), unix.EPOLL_CTL_DEL, w.socket, nil) != nil
+		}
 		_ = unix.TimerfdSettime(w.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(w.pause))}, nil)
 	default:
-		_ = unix.EpollCtl(int(set), unix.EPOLL_CTL_MOD, w.socket, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		op := unix.EPOLL_CTL_ADD
+		if w.watching {
+			op = unix.EPOLL_CTL_MOD
+		}
+		if unix.EpollCtl(int(set), op, w.socket, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) != nil {
+			return true // The kernel is short of memory, so the caller looks for itself.
+		}
+		w.watching = true
 	}
 	w.armed = true
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&w.event)), 1, 0, 0, 0)
