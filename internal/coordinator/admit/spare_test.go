@@ -52,26 +52,47 @@ func TestAFullSpareThatBecomesNeededIsSoonUsedInFull(t *testing.T) {
 	}
 }
 
-// The verifier is 87% busy at the mean, and turns provers away only in one hiccup.
-func TestALoadThatJustFitsAVerifierIsSoonServedInFullAfterAHiccup(t *testing.T) {
-	const capacity, demand, hiccupAt = 20_700.0, 18_000.0, time.Second
+// playNearlyFull offers a verifier 87% of its capacity. During the trouble, spares' calls add that share to the load, and it
+// serves at most that share of its capacity. It returns the asks that were refused, and when the last was.
+func playNearlyFull(trouble span, added, left float64) (refused float64, last time.Duration) {
+	const capacity, demand = 20_700.0, 18_000.0
 	verifier := new(lastBeat)
 	s := &stated{verifier: verifier}
-	span, budget, limited := beat.Interval, 0.0, false
+	span, budget := beat.Interval, 0.0
 	for now := span; now < 10*time.Second; now += span {
 		admitted := min(demand, cmp.Or(budget, demand))
-		served, noise := admitted, []float64{-0.04, 0.12, -0.04, -0.04}[now/span%4]
-		if now == hiccupAt {
-			served, noise = 0.9*admitted, 0.2
+		if admitted < demand {
+			refused, last = refused+(demand-admitted)*span.Seconds(), now
 		}
-		verifier.status.Clock, verifier.status.Busy = now, served/capacity+noise
+		calls, served := admitted, admitted
+		verifier.status.Busy = served/capacity + []float64{-0.04, 0.12, -0.04, -0.04}[now/span%4]
+		verifier.status.Busy = max(verifier.status.Busy, min(0.7, 2*served/capacity)) // With time to spare it checks answers itself.
+		if trouble.has(now) {
+			calls += added * demand
+			served, verifier.status.Busy = min(calls, left*capacity), min(1, calls/(left*capacity))
+		}
+		verifier.status.Clock = now
 		verifier.status.Exchanges += uint64(served * span.Seconds())
-		verifier.status.Refused += uint64((admitted - served) * span.Seconds())
+		verifier.status.Refused += uint64((calls - served) * span.Seconds())
 		grant, _ := s.grant(now, use{span: span, demand: demand, taken: int(admitted * span.Seconds())})
-		budget, limited = grant.Budget, limited || grant.Budget > 0
-		if now >= hiccupAt+time.Second {
-			require.Equal(t, demand, admitted, "at %v", now)
-		}
+		budget = grant.Budget
 	}
-	require.True(t, limited)
+	return refused, last
+}
+
+func TestALoadThatJustFitsAVerifierIsSoonServedInFullAfterAHiccup(t *testing.T) {
+	refused, last := playNearlyFull(span{3 * time.Second, 500 * ms}, 0, 0.78)
+	require.Positive(t, refused)
+	require.Less(t, last, 3400*ms+time.Second)
+}
+
+func TestAShortHiccupOfANearlyFullVerifierCostsNoAsk(t *testing.T) {
+	refused, _ := playNearlyFull(span{3 * time.Second, 200 * ms}, 0, 0.78)
+	require.Zero(t, refused)
+}
+
+func TestABurstOfCallsToASpareIsSoonForgotten(t *testing.T) {
+	refused, last := playNearlyFull(span{3 * time.Second, 500 * ms}, 1, 1)
+	require.Positive(t, refused)
+	require.Less(t, last, 3500*ms+700*ms)
 }

@@ -22,8 +22,6 @@ const (
 	nearlyFull = 0.8
 	// A verifier that refusing makes no less busy is given so many times what it serves.
 	growth = 1.25
-	// The means are out of date once a verifier with room serves less than this share of them.
-	outdatedBelow = 0.5
 	// These are the weights of one beat in the budget: as a rule, and for a fall and a rise when nearly full.
 	usualWeight, fallWeight, riseWeight = 0.5, 0.3, 0.01
 )
@@ -93,6 +91,8 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 	switch {
 	case !turnsAway && s.budget == 0:
 		return
+	case s.budget == 0 && lately && served+refused < growth*s.capacity:
+		return // It is a burst or a hiccup. A limit would come after it, and refuse far more than the verifier did.
 	case turnsAway && status.Busy < fullAt:
 		if lately && status.Busy > 0 && served+refused < s.capacity { // It is a hiccup.
 			return
@@ -119,11 +119,11 @@ func (s *stated) hear(now time.Duration, status beat.Status, span time.Duration)
 	s.budget += weight * (share - s.budget)
 }
 
-// forgetCallsThatEnded starts the means again if most of what they count has stopped, while this coordinator is held to a budget.
+// forgetCallsThatEnded starts the means again if they understate this coordinator's part, while it is held to a budget.
 // Provers call a spare without any coordinator taking room, so each coordinator takes those calls for the others'.
-// When the spare then stands in for a verifier that is down, all would leave it idle for seconds. See journal/paused-hot-verifier.md.
+// Once they have ended, all would leave the verifier idle for seconds. See journal/paused-hot-verifier.md.
 func (s *stated) forgetCallsThatEnded(sent, served float64) {
-	if s.budget > 0 && sent > s.budget/2 && served < outdatedBelow*s.all {
+	if s.budget > 0 && sent/served > s.own/s.all {
 		s.own = min(sent, served)
 		s.all = served
 	}
