@@ -4,7 +4,6 @@ package coordinator
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,43 +14,37 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-const (
-	// Every carryStep, the share of checks that may not carry rises by carryFall if admission limits asks for the sake
-	// of the cores or the ledger, and otherwise falls by carryRise. The shares are in thousandths. A mere wait is no reason:
-	// what is not carried is then refused by verifiers.
-	carryStep            = 50 * time.Millisecond
-	carryFall, carryRise = 10, 20
-)
+// Admission is asked every shortageStep whether it limits asks. A shortage lasts for shortageHold after that, since
+// carrying less may be what has lifted the limit.
+const shortageStep, shortageHold = 50 * time.Millisecond, 10 * time.Second
 
-// carrying decides which checks' passes allow carried answers: all while there is room for them, and else ever fewer. To
-// stop at once would flood the verifiers, whose refusals would then make room, and so on. It is safe for concurrent use.
-type carrying struct {
-	barred atomic.Int64 // thousandths
+// A shortage is a time in which the cores or the ledger have no room. Passes then ask verifiers to carry sparingly. They never
+// forbid it: only the verifier knows how much it can check, and what it could not carry it would refuse. It is safe for concurrent use.
+type shortage struct {
+	short atomic.Bool
 
-	mu   sync.Mutex
-	next time.Time
+	mu          sync.Mutex
+	next, until time.Time
 }
 
-func (s *carrying) allows(now time.Time, full func() bool) bool {
+func (s *shortage) lasts(now time.Time, limited func() bool) bool {
 	if s.mu.TryLock() {
-		if late := now.Sub(s.next); late >= 0 {
-			change := int64(carryFall)
-			if !full() {
-				change = -carryRise * int64(1+min(late, time.Minute)/carryStep)
+		if !now.Before(s.next) {
+			if limited() {
+				s.until = now.Add(shortageHold)
 			}
-			s.barred.Store(min(max(s.barred.Load()+change, 0), 1000))
-			s.next = now.Add(carryStep)
+			s.short.Store(now.Before(s.until))
+			s.next = now.Add(shortageStep)
 		}
 		s.mu.Unlock()
 	}
-	return rand.Int64N(1000) >= s.barred.Load()
+	return s.short.Load()
 }
 
 // mayCarry reports whether a new challenge's passes allow carried answers. A watched server's never do, since its single
 // reports are evidence, and one bad answer costs all that are carried.
 func (c *Coordinator) mayCarry(terms *challenge.Terms) bool {
-	return !isServer(terms.Context) && record.MayCarry(terms) && record.CarryFeature.On(c.Catalog.Snapshot().Version()) &&
-		c.carrying.allows(time.Now(), c.limited)
+	return !isServer(terms.Context) && record.MayCarry(terms) && record.CarryFeature.On(c.Catalog.Snapshot().Version())
 }
 
 func (c *Coordinator) limited() bool {

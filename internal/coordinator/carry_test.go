@@ -81,24 +81,15 @@ func TestAWatchedServersCarriedReportHasABadSignature(t *testing.T) {
 	})
 }
 
-func TestEverFewerChecksMayCarryWhileThereIsNoRoom(t *testing.T) {
-	var s carrying
+func TestAShortageOutlastsTheLimitThatItMayHaveLifted(t *testing.T) {
+	var s shortage
 	now := time.Now()
-	allowedAfter := func(span time.Duration, full bool) (count int) {
-		allows := func() bool { return s.allows(now, func() bool { return full }) }
-		for end := now.Add(span); now.Before(end); now = now.Add(time.Millisecond) {
-			allows()
-		}
-		for range 1000 {
-			if allows() {
-				count++
-			}
-		}
-		return count
+	after := func(span time.Duration, limited bool) bool {
+		now = now.Add(span)
+		return s.lasts(now, func() bool { return limited })
 	}
-	assert.Equal(t, 1000, allowedAfter(time.Second, false))
-	assert.InDelta(t, 800, allowedAfter(time.Second, true), 150)
-	assert.Zero(t, allowedAfter(5*time.Second, true))
-	now = now.Add(10 * time.Second)
-	assert.Equal(t, 1000, allowedAfter(0, false))
+	assert.False(t, after(time.Second, false))
+	assert.True(t, after(shortageStep, true))
+	assert.True(t, after(shortageHold/2, false))
+	assert.False(t, after(shortageHold/2, false))
 }

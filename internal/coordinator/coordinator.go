@@ -72,7 +72,7 @@ type Coordinator struct {
 	turns                *fair.Turns // for intricate regions
 	planning             *fair.Turns
 	promised             promisedTime
-	carrying             carrying
+	shortage             shortage
 	cold                 atomic.Bool // it has yet to plan for its regions
 
 	lines

@@ -269,10 +269,11 @@ func (c *Coordinator) regionFor(ctx context.Context, tenant, name string) (*cata
 // present returns the challenge as the prover gets it: sealed, with a pass for each verifier.
 func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []choice, priority bool) *api.Challenge {
 	targets, carry := make([]api.Target, len(choices)), c.mayCarry(&issued.Terms)
+	sparingly := carry && c.shortage.lasts(time.Now(), c.limited)
 	for i, choice := range choices {
 		v := plan.candidates[choice.Index]
 		choice.lease.Data, choice.lease.Count = issued.Data != nil, issued.Slot
-		choice.lease.KeyForm, choice.lease.Carry = issued.KeyForm, carry
+		choice.lease.KeyForm, choice.lease.Carry, choice.lease.Sparingly = issued.KeyForm, carry, sparingly
 		targets[i] = api.Target{
 			ID: v.Listing.Verifier, UDP: v.udp, WebSocket: v.webSocket,
 			Pass:         choice.lease.Pass(issued.ID, issued.SubjectKey, priority, choice.Needed, api.ChallengeLife),

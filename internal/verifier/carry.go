@@ -6,7 +6,6 @@ package verifier
 import (
 	"time"
 
-	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/wire"
 )
@@ -14,6 +13,8 @@ import (
 const (
 	// carryLoad is the load that a verifier keeps to by carrying. The rest is for bursts.
 	carryLoad = 0.75
+	// sparingLoad takes its place while the coordinators are short of room.
+	sparingLoad = 0.88
 	// roomyLoad is the most that beats tell of a load which carrying could lower. Coordinators raise a limit quickly under it.
 	roomyLoad = 0.7
 	// Under leastCarryLoad, a debt comes of a burst or a hiccup that will pass by itself.
@@ -28,27 +29,31 @@ const (
 	mostSends = 8
 )
 
-// A debt is how far the verifier would be behind, if it had only carryLoad of its cores.
+// A debt is how far the verifier would be behind, if it had only a part of its cores.
 type debt struct{ owed, at time.Duration }
 
-func (d *debt) repay(now time.Duration) {
-	d.owed = min(max(d.owed-time.Duration(carryLoad*float64(now-d.at)), 0), mostDebt)
+func (d *debt) repay(now time.Duration, part float64) {
+	d.owed = min(max(d.owed-time.Duration(part*float64(now-d.at)), 0), mostDebt)
 	d.at = now
 }
 
-// tooBusyToCheck reports whether to carry the answers of such a key now.
-func (l *load) tooBusyToCheck(form sig.Form) bool {
-	limit := edwardsDebt
-	if form.IsP256() {
+// tooBusyToCheck reports whether to carry the answers for such a pass now.
+func (l *load) tooBusyToCheck(pass *wire.Pass) bool {
+	owed, limit := l.debt.owed, edwardsDebt
+	if pass.Sparingly {
+		owed = l.sparingDebt.owed
+	}
+	if pass.KeyForm.IsP256() {
 		limit = p256Debt
 	}
-	return l.alwaysCarry || l.debt.owed > limit && l.busy() > leastCarryLoad
+	return l.alwaysCarry || owed > limit && l.busy() > leastCarryLoad
 }
 
-// neededCores is longCores if all answers were carried that may be, taking an exchange that is checked for two that are not.
-func (l *load) neededCores() float64 {
-	return l.longCores * (l.reportRate + 1) / (l.reportRate + l.optionalRate + 1)
-}
+// neededPart is what would be left of the work if all answers were carried that may be, taking an exchange that is checked for
+// two that are not.
+func (l *load) neededPart() float64 { return (l.reportRate + 1) / (l.reportRate + l.optionalRate + 1) }
+
+func (l *load) neededCores() float64 { return l.longCores * l.neededPart() }
 
 // toldBusy leaves out the work that carrying would save. A verifier that holds itself at carryLoad would otherwise look nearly
 // full at any load, and a limit on it would never be lifted. Up to roomyLoad that work counts, so the picker still spreads it.

@@ -52,6 +52,7 @@ func TestAVerifierCarriesOnlyWhatKeepsItFromFallingBehind(t *testing.T) {
 	const carried, edwards, p256 = 30 * time.Microsecond, 70 * time.Microsecond, 250 * time.Microsecond
 	l := load{workers: 1}
 	var now time.Duration
+	sparingly := false
 	run := func(rate, phonesInTen int) (edwardsShare, p256Share float64) {
 		var counts [2]float64
 		for i := range rate {
@@ -61,7 +62,7 @@ func TestAVerifierCarriesOnlyWhatKeepsItFromFallingBehind(t *testing.T) {
 			if i%10 < phonesInTen {
 				kind, form, cost = 1, sig.P256Odd, p256
 			}
-			if l.tooBusyToCheck(form) {
+			if l.tooBusyToCheck(&wire.Pass{KeyForm: form, Sparingly: sparingly}) {
 				counts[kind], cost = counts[kind]+1, carried
 			}
 			if l.reported(ms); cost != carried {
@@ -79,10 +80,16 @@ func TestAVerifierCarriesOnlyWhatKeepsItFromFallingBehind(t *testing.T) {
 		assert.InDeltaSlice(t, []float64{c.edwards, c.p256}, []float64{edwardsShare, p256Share}, 0.08, "at %d a second", c.rate)
 		assert.InDelta(t, c.told, l.toldBusy(), 0.02, "at %d a second", c.rate)
 	}
+	sparingly = true
+	for rate, want := range map[int]float64{11000: 0, 18000: 0.41, 30000: 1} {
+		edwardsShare, _ := run(rate, 2)
+		assert.InDelta(t, want, edwardsShare, 0.08, "sparingly, at %d a second", rate)
+	}
+	sparingly = false
 	run(1000, 2)
 	l.work(15 * ms)
 	l.advance(now + 15*ms)
-	assert.False(t, l.tooBusyToCheck(sig.P256Odd), "a hiccup is no load")
+	assert.False(t, l.tooBusyToCheck(&wire.Pass{KeyForm: sig.P256Odd}), "a hiccup is no load")
 }
 
 // A relay with no key answers two probes at once, and the key answers all from far away.

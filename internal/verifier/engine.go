@@ -271,7 +271,8 @@ func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
 	if x.patient() && !e.hasTimeToSpare(x.account) {
 		x.spare, x.wanted = false, 0
 	}
-	if x.over(p, e.agreement, e.budget) || e.watch.voids(x.faults) != 0 {
+	hurried := x.answered >= 2 && x.pass.Carry && e.load.behind(e.now-arrived)
+	if hurried || x.over(p, e.agreement, e.budget) || e.watch.voids(x.faults) != 0 {
 		e.finishTiming(x, out)
 		return
 	}
@@ -310,7 +311,7 @@ func (e *engine) departed(packets []stamp.Datagram) {
 
 func (e *engine) end(x *exchange, out *outbox) {
 	x.ended = true
-	x.carry = x.mayCarry && e.load.tooBusyToCheck(x.pass.KeyForm)
+	x.carry = x.mayCarry && e.load.tooBusyToCheck(&x.pass)
 	x.outcome = outcome{status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
 	x.outcome.tcpMicros = x.tcpMicros
 	if x.data != nil {

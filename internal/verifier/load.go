@@ -17,10 +17,16 @@ const (
 	saturated = 0.85
 	// A hiccup counts as work, and leaves a backlog. So it looks saturated too, but for less than hiccupLimit.
 	hiccupLimit = 2 * stallLimit
+	// Near the capacity that backlog takes longer to pass. It is given fittingLimit while hellos come no faster than the
+	// usual capacity, give or take askedNoise.
+	fittingLimit, askedNoise = 8 * stallLimit, 1.15
 	// Once saturated for longer, a wait of behindWait starts the rationing of exchanges. The
 	// ration aims at targetWait, and corrects an error over the settling time.
 	behindWait = 10 * time.Millisecond
 	targetWait = 3 * time.Millisecond
+	// Before that, from hurryWait on, a check that may be carried gets no third probe. That saves a fifth of the work, and
+	// costs a few checks their proof, where a refusal costs it nearly always.
+	hurryWait = behindWait / 2
 	// burst is how far ahead of the ration hellos may run.
 	burst = 10 * time.Millisecond
 	// leastRation is in exchanges a second.
@@ -33,8 +39,10 @@ const (
 	// as gatherPackets take to come. They are at most freePeriod apart on a machine
 	// with cores to spare. Where the verifier has to wait for one, they are further
 	// apart by periodPerWait times that wait, up to longestPeriod. With fewer than
-	// fewestPackets to expect in a turn, each is served as it comes.
-	gatherPackets = 64
+	// fewestPackets to expect in a turn, each is served as it comes. From spareLoad to carryLoad
+	// they move apart by up to busyPeriod more, since larger batches leave less to be carried.
+	gatherPackets = 128
+	busyPeriod    = 1100 * time.Microsecond
 	fewestPackets = 1
 	freePeriod    = 700 * time.Microsecond
 	periodPerWait = 4
@@ -72,8 +80,8 @@ type load struct {
 
 	usualWait time.Duration // for a core, at the start of a turn
 
-	debt        debt
-	alwaysCarry bool
+	debt, sparingDebt debt
+	alwaysCarry       bool
 
 	roomAt      time.Duration // when it was last not saturated
 	rationUntil time.Duration
@@ -93,6 +101,7 @@ func (l *load) reported(lasted time.Duration) {
 func (l *load) work(d time.Duration) {
 	l.worked += d
 	l.debt.owed += d / time.Duration(l.workers)
+	l.sparingDebt.owed += d / time.Duration(l.workers)
 }
 
 // smoothed returns a mean rate, once it has taken in an amount that came in the elapsed time.
@@ -102,7 +111,8 @@ func smoothed(mean, amount float64, elapsed, memory time.Duration) float64 {
 
 // advance brings the rates up to date.
 func (l *load) advance(now time.Duration) {
-	l.debt.repay(now)
+	l.debt.repay(now, carryLoad)
+	l.sparingDebt.repay(now, sparingLoad)
 	elapsed := now - l.stepped
 	if elapsed < step {
 		return
@@ -122,7 +132,7 @@ func (l *load) advance(now time.Duration) {
 	}
 	smooth(&l.usualRate, float64(l.reports), usualMemory)
 	smooth(&l.usualCores, l.worked.Seconds(), usualMemory)
-	if l.busy() < saturated {
+	if l.busy()*l.neededPart() < saturated {
 		l.roomAt = now
 	}
 	l.stepped, l.worked, l.packets, l.reports, l.optional, l.unserved = now, 0, 0, 0, 0, 0
@@ -142,7 +152,8 @@ func (l *load) steadyBusy(s *share) float64 {
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
 func (l *load) period() time.Duration {
 	packets := l.packetRate / float64(l.workers)
-	longest := min(longestPeriod, freePeriod+periodPerWait*l.usualWait)
+	busy := min(max((l.longCores/float64(l.workers)-spareLoad)/(carryLoad-spareLoad), 0), 1)
+	longest := min(longestPeriod, freePeriod+periodPerWait*l.usualWait+time.Duration(busy*float64(busyPeriod)))
 	if packets*longest.Seconds() < fewestPackets {
 		return 0
 	}
@@ -154,6 +165,18 @@ func (l *load) ration(s *share, waited time.Duration) float64 {
 	capacity := l.reportRate / l.neededCores() * float64(l.workers)
 	whole := max(leastRation, capacity*(1+float64(targetWait-waited)/float64(l.settling())))
 	return l.fairPart(s, whole, (*share).asks)
+}
+
+// behind reports whether a packet has waited so long in a queue, and not just for a core.
+func (l *load) behind(waited time.Duration) bool { return waited >= hurryWait && l.busy() >= saturated }
+
+// passing reports whether a queue may yet be a hiccup's.
+func (l *load) passing(now time.Duration) bool {
+	asked := 0.0
+	for _, s := range l.shares {
+		asked += s.askedRate
+	}
+	return now-l.roomAt < hiccupLimit || now-l.roomAt < fittingLimit && asked < askedNoise*l.usualCapacity()
 }
 
 // admit decides on a hello that has waited so long to be read. A priority pass
@@ -169,7 +192,7 @@ func (l *load) admit(s *share, now, waited time.Duration, priority bool) bool {
 		return true
 	case waited >= stallLimit:
 		return false // its prover has probably given up
-	case !rationing && now-l.roomAt < hiccupLimit:
+	case !rationing && l.passing(now):
 		return true
 	case !rationing:
 		l.rationUntil = now + rationHold

@@ -171,3 +171,31 @@ func TestAPauseIsNotToldAsOverload(t *testing.T) {
 	assert.Zero(t, status.Refused)
 	assert.Less(t, status.Busy, 0.45)
 }
+
+// At 85% of the capacity, such a backlog takes a fifth of a second to pass.
+func TestABacklogThatIsPassingCostsNoRefusal(t *testing.T) {
+	assert.Zero(t, offer(t, 0.85*capacity, 10*ms, 35*ms, 0, 0).refused)
+}
+
+func TestAVerifierThatIsBehindMakesNoThirdProbeForACheckThatMayBeCarried(t *testing.T) {
+	for _, c := range []struct {
+		carry       bool
+		busy        float64
+		waited      time.Duration
+		packetsSent int
+	}{{true, 1, 2 * hurryWait, 3}, {false, 1, 2 * hurryWait, 4}, {true, 0.6, 2 * hurryWait, 4}, {true, 1, 0, 4}} {
+		r := newRig(t)
+		prover := r.client(ms)
+		prover.pass.Carry = c.carry
+		prover.send(prover.hello(), 0)
+		for range 100 {
+			r.Pass(c.waited)
+			r.engine.load.cores, r.engine.load.stepped = c.busy, never/2
+			r.run(ms / 2)
+		}
+		r.run(100 * ms)
+		assert.Equal(t, c.packetsSent, len(prover.got), "%+v", c)
+		assert.Equal(t, wire.Measured, prover.report().Status)
+		assert.GreaterOrEqual(t, prover.report().RTT, ms)
+	}
+}

@@ -22,7 +22,8 @@ const (
 	formShift     = 4 // the key's form is above those flags
 	patientFlag   = 64
 	testFlag      = 128
-	neededBits    = 24 // of microseconds, under 40 of the deadline's milliseconds
+	sparingBit    = 1 << 63 // in that number, and only with carryFlag
+	neededBits    = 24      // of microseconds, under 39 of the deadline's milliseconds
 	mostNeeded    = 1<<neededBits - 1
 	// A patient pass gives up the lowest patienceBits of the needed round trip, which are 3 km, for its patience.
 	patienceBits = 5
@@ -55,6 +56,8 @@ type Pass struct {
 	Count bool
 	// Carry allows an Unchecked report. It has no effect with Data.
 	Carry bool
+	// Sparingly says that the coordinators are short of room, so that only a verifier which is nearly full should use Carry.
+	Sparingly bool
 	// SignDeadline has the report's signature cover Deadline too. See AppendSigned. It needs Data.
 	SignDeadline bool
 	// TimeTCP has a report over WebSocket give TCP's round trip. It has no effect with Data, and needs cluster version 4.
@@ -122,7 +125,11 @@ func (i *PassIssuer) Issue(p Pass) []byte {
 	if p.Test {
 		b[0] |= testFlag
 	}
-	binary.BigEndian.PutUint64(b[1:], uint64(max(p.Deadline.Milliseconds(), 0))<<neededBits|needed)
+	times := uint64(max(p.Deadline.Milliseconds(), 0))<<neededBits&^sparingBit | needed
+	if p.Sparingly && p.Carry && !p.Data {
+		times |= sparingBit
+	}
+	binary.BigEndian.PutUint64(b[1:], times)
 	tag := i.tag(&p, b[:passTermsSize])
 	copy(b[passTermsSize:], tag[:])
 	return b
@@ -141,11 +148,12 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 		SubjectKey:   hello.SubjectKey,
 		KeyForm:      sig.Form(b[0] &^ (testFlag | patientFlag) >> formShift),
 		Run:          run,
-		Deadline:     time.Duration(times>>neededBits) * time.Millisecond,
+		Deadline:     time.Duration(times&^sparingBit>>neededBits) * time.Millisecond,
 		Priority:     b[0]&priorityFlag != 0,
 		Data:         b[0]&dataFlag != 0,
 		Count:        b[0]&(dataFlag|countFlag) == dataFlag|countFlag,
 		Carry:        b[0]&(dataFlag|carryFlag) == carryFlag,
+		Sparingly:    times&sparingBit != 0,
 		SignDeadline: b[0]&(dataFlag|deadlineFlag) == dataFlag|deadlineFlag,
 		TimeTCP:      b[0]&(dataFlag|tcpFlag) == tcpFlag,
 		Test:         b[0]&testFlag != 0,

@@ -134,6 +134,14 @@ func TestAPassOpensOnlyAsIssued(t *testing.T) {
 	}
 }
 
+func TestAPassThatAsksForSparingKeepsItsDeadline(t *testing.T) {
+	issuer, sparing := wire.NewPassIssuer(passKey), pass
+	sparing.Carry, sparing.Sparingly = true, true
+	opened, ok := issuer.Open(&wire.Packet{Challenge: pass.Challenge, SubjectKey: pass.SubjectKey, Pass: issuer.Issue(sparing)}, run)
+	require.True(t, ok)
+	assert.Equal(t, sparing, opened)
+}
+
 func TestChallengeIDText(t *testing.T) {
 	id, err := wire.ParseChallengeID(challenge.String())
 	require.NoError(t, err)
