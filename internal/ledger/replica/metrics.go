@@ -72,9 +72,9 @@ func newMetrics(r *Replica) *metrics {
 	}
 	count("packs", "Packs of old verdicts.", func(e *engine) int { return len(e.store.Snapshot().Packs) })
 	count("archived_packs", "Packs that have left the disk for the archive.", func(e *engine) int { return e.store.Snapshot().Archived })
-	count("archive_wait_seconds", "How long the oldest pack that is not archived has waited.", func(e *engine) int { return int(e.store.ArchiveWait().Seconds()) })
+	count("archive_wait_seconds", "How long the oldest pack that is not archived has waited.", func(e *engine) int { return int(e.store.Snapshots.ArchiveWait().Seconds()) })
 	count("unindexed_packs", "Archived packs that the search index lacks, on the leader.", func(e *engine) int { return e.upkeep.Unindexed() })
-	count("damaged_index_segments", "Parts of the search index that were found missing or altered since the start.", func(e *engine) int { return e.store.IndexDamages() })
+	count("damaged_index_segments", "Parts of the search index that were found missing or altered since the start.", func(e *engine) int { return e.store.Search.Damages() })
 	count("unpacked_verdicts", "Verdicts that are still in the log.", func(e *engine) int {
 		packed := e.store.Snapshot().Verdicts
 		return int(e.store.Applied().Verdicts - packed)

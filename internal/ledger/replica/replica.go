@@ -250,7 +250,7 @@ func (r *Replica) hear(name string, b *rpc.Announcement) {
 	vouched := b.Original && !b.Excluded && b.Cluster == r.currentStatus().Cluster
 	_ = r.use(func(e *engine) {
 		if vouched {
-			_ = e.store.AdoptPlace() // The next announcement tries again.
+			_ = e.store.Origin.Adopt() // The next announcement tries again.
 		}
 		e.compare(name, b.Digest)
 		for _, mark := range b.Lacks {

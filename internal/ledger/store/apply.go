@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +27,6 @@ type applier struct {
 	saver     saver
 	sum       stateSum
 	unflushed int
-	pacedAt   time.Time
 	encoded   []byte
 }
 
@@ -66,7 +64,7 @@ func (s *Store) Apply(e *raftpb.Entry) (Outcome, error) {
 	}
 	before := s.applied.Swap(&next)
 	s.tail.trim(next.Index)
-	s.keepPace()
+	s.index.keepPace()
 	s.watch.notify(outcome.Results, next.Rev != before.Rev)
 
 	if s.applier.unflushed += len(e.GetData()); s.applier.unflushed > flushEvery {

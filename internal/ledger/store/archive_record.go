@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/go-json-experiment/json"
 
@@ -111,20 +110,4 @@ func (s *Store) Row(key string) (entry.Entry, error) {
 }
 
 // ArchiveAddress returns that of this replica's archive, if it has one.
-func (s *Store) ArchiveAddress() string {
-	if named, ok := s.opts.Archive.(fmt.Stringer); ok {
-		return named.String()
-	}
-	return ""
-}
-
-// checkAddress keeps a replica that was given the wrong archive from answering for the ledger's. The holder is the one written
-// under the claim, so there is none if an operator has just given this archive to the ledger.
-func (s *Store) checkAddress(record ArchiveRecord, claim pack.Claim, holder pack.Holder) error {
-	justTaken := claim.Turn > 0 && holder.Founding == 0
-	if !record.Used || record.Address == s.ArchiveAddress() || holder.Index >= record.HeldAt || justTaken {
-		return nil
-	}
-	return fmt.Errorf("the ledger's archive is %s, and %s is no copy of that: give this replica the same --archive as the others. If the archive has moved, %s",
-		record.Address, s.ArchiveAddress(), TakeOver)
-}
+func (s *Store) ArchiveAddress() string { return s.opts.archiveAddress() }

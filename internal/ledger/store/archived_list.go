@@ -40,7 +40,8 @@ func listPurpose(name string) string { return "archived list " + name }
 // Each series of objects begins with the whole list, and each later piece begins where the last one ended. So the newest series
 // rests on no certificate but the leader's present one, and a reader sees if a piece is missing from its middle.
 type ListArchiver struct {
-	Purger *Purger
+	Store  *Store
+	Fence  *Fence
 	Signer *identity.Identity
 	// Survey reads the lists of this history and of abandoned ones, and Take returns once the ledger has applied what they add.
 	Survey func(context.Context) (*ListSurvey, error)
@@ -86,14 +87,14 @@ type listSeries struct {
 // Keep adds what the ledger has listed since the last call. Only the ledger that holds the archive may, since a
 // rehearsal's changes must never be applied to the real one.
 func (a *ListArchiver) Keep(ctx context.Context, term uint64) error {
-	s := a.Purger.store
+	s := a.Store
 	founding, err := s.Term(1)
 	if err != nil {
 		return err
 	}
 	series := listSeries{historyPrefix(founding, s.Applied().History), a.Signer.Self().Fingerprint, term}
 	if series != a.series || len(a.pieces) >= listPieces || a.lostAPiece(ctx) {
-		*a = ListArchiver{Purger: a.Purger, Signer: a.Signer, Survey: a.Survey, Take: a.Take, series: series, recountedAt: time.Now()}
+		*a = ListArchiver{Store: a.Store, Fence: a.Fence, Signer: a.Signer, Survey: a.Survey, Take: a.Take, series: series, recountedAt: time.Now()}
 	}
 	if len(a.pieces) > 0 && !a.settleDue() {
 		if err := a.extend(ctx, nil); err != nil || !a.settleDue() {
@@ -110,7 +111,7 @@ func (a *ListArchiver) Keep(ctx context.Context, term uint64) error {
 
 // extend adds a piece to the series if one is due, unless it would overwrite one of the named objects.
 func (a *ListArchiver) extend(ctx context.Context, spare []string) error {
-	note, upTo, err := a.Purger.store.NoteAfter(a.keptRev)
+	note, upTo, err := a.Store.NoteAfter(a.keptRev)
 	if err == nil && note.Len() > 0 {
 		name := fmt.Sprintf(listName, a.series.prefix, upTo, a.writtenRev)
 		if slices.Contains(spare, name) {
@@ -132,13 +133,13 @@ func (a *ListArchiver) lostAPiece(ctx context.Context) bool {
 	a.recountedAt = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, recountTimeout)
 	defer cancel()
-	names, err := a.Purger.store.opts.Archive.List(ctx, a.series.prefix)
+	names, err := a.Store.opts.Archive.List(ctx, a.series.prefix)
 	if err == nil && slices.ContainsFunc(a.pieces, func(piece listPiece) bool { return !slices.Contains(names, piece.name) }) {
 		return true
 	}
 	for range min(readBackPieces, len(a.pieces)) {
 		a.readBack++
-		if a.pieces[a.readBack%len(a.pieces)].overwritten(ctx, a.Purger.store.opts.Archive) {
+		if a.pieces[a.readBack%len(a.pieces)].overwritten(ctx, a.Store.opts.Archive) {
 			return true
 		}
 	}
@@ -146,7 +147,7 @@ func (a *ListArchiver) lostAPiece(ctx context.Context) bool {
 }
 
 func (a *ListArchiver) checkClaim(ctx context.Context) error {
-	claim, refusal := a.Purger.CheckClaim(ctx)
+	claim, refusal := a.Fence.CheckClaim(ctx)
 	if refusal != nil {
 		return refusal
 	}
@@ -165,7 +166,7 @@ func (a *ListArchiver) put(ctx context.Context, name string, note *Note, upTo ui
 	if err != nil {
 		return err
 	}
-	if err := a.Purger.store.opts.Archive.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
+	if err := a.Store.opts.Archive.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
 		return fmt.Errorf("put the list of erasures in the archive: %w", err)
 	}
 	a.pieces = append(a.pieces, listPiece{name, int64(len(content)), bytes.Clone(content[:min(len(content), readBackBytes)])})

@@ -147,7 +147,7 @@ func (a *ListArchiver) settle(ctx context.Context) error {
 	if err := a.checkClaim(ctx); err != nil {
 		return err
 	}
-	archive, turn := a.Purger.store.opts.Archive, a.turn
+	archive, turn := a.Store.opts.Archive, a.turn
 	survey, err := a.Survey(ctx)
 	if err == nil {
 		err = a.checkClaim(ctx) // This is the fence: nothing that was read is a later holder's.

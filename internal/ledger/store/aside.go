@@ -41,8 +41,8 @@ func encodePurged(rev uint64) []byte {
 }
 
 // purgedIn returns the revision in a folder's purgedFile, or 0 if that is missing or damaged.
-func (s *Store) purgedIn(dir string) uint64 {
-	content, err := disklog.ReadFile(s.opts.FS, s.opts.FS.PathJoin(dir, purgedFile))
+func purgedIn(disk vfs.FS, dir string) uint64 {
+	content, err := disklog.ReadFile(disk, disk.PathJoin(dir, purgedFile))
 	if err == nil && len(content) == len(encodePurged(0)) {
 		if rev := binary.BigEndian.Uint64(content[1:]); bytes.Equal(content, encodePurged(rev)) {
 			return rev
@@ -53,16 +53,18 @@ func (s *Store) purgedIn(dir string) uint64 {
 
 // notePurged records a whole pass over a snapshot, unless files have come from a peer meanwhile.
 func (p *pass) notePurged() error {
-	s, passed := p.store, p.snap
-	if s.purgedIn(s.opts.Dir) == p.rev || p.done.Load() != passed || s.fetched.Load() > passed.Index {
+	passed := p.snap
+	if purgedIn(p.opts.FS, p.opts.Dir) == p.rev || p.done.Load() != passed || p.snapshots.fetched.Load() > passed.Index {
 		return nil
 	}
-	return disklog.WriteFile(s.opts.FS, s.path(purgedFile), encodePurged(p.rev))
+	return disklog.WriteFile(p.opts.FS, p.opts.path(purgedFile), encodePurged(p.rev))
 }
 
 // ForgetPurged comes before packs are copied from a peer, which may not have purged them.
-func (s *Store) ForgetPurged() error {
-	return errors.Join(s.opts.FS.RemoveAll(s.path(purgedFile)), disklog.SyncDir(s.opts.FS, s.opts.Dir))
+func (p *Purger) ForgetPurged() error { return forgetPurged(p.opts) }
+
+func forgetPurged(opts *Options) error {
+	return errors.Join(opts.FS.RemoveAll(opts.path(purgedFile)), disklog.SyncDir(opts.FS, opts.Dir))
 }
 
 // MoveAside empties a data folder that is not open into a new folder within it, and returns that. If it is
@@ -93,32 +95,32 @@ func (s *Store) DropAside(history entry.History) error {
 // purgeAside takes removed data out of the damaged files. Until the replica has caught up, the ledger may still
 // want what a salvager drops, so the purge waits.
 func (p *pass) purgeAside(ctx context.Context) error {
-	s, snap := p.store, p.snap
-	names, err := s.opts.FS.List(s.opts.Dir)
+	snap := p.snap
+	names, err := p.opts.FS.List(p.opts.Dir)
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside") || s.purgedIn(s.path(name)) >= p.rev
+		return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside") || purgedIn(p.opts.FS, p.opts.path(name)) >= p.rev
 	})
-	segments, unlisted := s.log.Aside()
+	segments, unlisted := p.log.Aside()
 	if snap.Purged >= p.rev { // They were in the log when that was purged.
 		segments = nil
 	}
 	if err = errors.Join(err, unlisted); err != nil || len(names)+len(segments) == 0 {
 		return err
-	} else if _, sure := p.standing(); !sure {
+	} else if _, sure := p.Fence.standing(); !sure {
 		return ErrBehind
 	}
-	s.opts.Log.Warn("purging damaged files that were moved aside; they keep only sound verdicts that are not erased or expired", "names", slices.Concat(names, segments))
+	p.opts.Log.Warn("purging damaged files that were moved aside; they keep only sound verdicts that are not erased or expired", "names", slices.Concat(names, segments))
 	for _, name := range names {
-		if err := p.newSalvager(name).folder(ctx, s.path(name)); err != nil {
+		if err := p.newSalvager(name).folder(ctx, p.opts.path(name)); err != nil {
 			return fmt.Errorf("purge %s: %w", name, err)
 		}
-		if err := disklog.WriteFile(s.opts.FS, s.opts.FS.PathJoin(s.path(name), purgedFile), encodePurged(p.rev)); err != nil {
+		if err := disklog.WriteFile(p.opts.FS, p.opts.FS.PathJoin(p.opts.path(name), purgedFile), encodePurged(p.rev)); err != nil {
 			return err
 		}
 	}
 	salvager := p.newSalvager("log")
 	for _, name := range slices.Sorted(slices.Values(segments)) {
-		if err := salvager.segment(ctx, s.opts.FS.PathJoin(s.path("log"), name)); err != nil {
+		if err := salvager.segment(ctx, p.opts.FS.PathJoin(p.opts.path("log"), name)); err != nil {
 			return fmt.Errorf("purge %s: %w", name, err)
 		}
 	}

@@ -118,7 +118,7 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 		}
 		if len(removals) > 0 && !live && !wasLive {
 			if old != 0 {
-				s.forgot.Store(next.Rev)
+				s.index.forgot.Store(next.Rev)
 				set(batch, revisionKey(old, forgotten), codec.AppendBool(nil, false))
 			}
 			return errors.Join(err, batch.Delete(catalogKey(key), nil))

@@ -167,8 +167,8 @@ func TestAReplicaTakesASnapshotWhateverAilsTheArchiveAndDoesNotClaimTheWrongOne(
 	snap, err := emptied.Fetch(t.Context(), SourceAt(peer.opts.FS, "/"))
 	require.NoError(t, err)
 	wrong.Fault.Store(nil)
-	emptied.snapshot.Store(snap)
-	_, err = emptied.NewPurger(new(sync.Mutex), in(founding)).CheckClaim(t.Context())
+	emptied.Snapshots.current.Store(snap)
+	_, err = emptied.NewPurger(new(sync.Mutex), in(founding)).Fence.CheckClaim(t.Context())
 	require.ErrorContains(t, err, "lacks this ledger's packs")
 }
 
@@ -199,7 +199,7 @@ func TestAForgottenKeyLeavesTheIndexsManifest(t *testing.T) {
 		f.commit(saves(1))
 	}
 	f.pack(t)
-	require.NoError(t, errors.Join(f.Tidy(t.Context()), f.purgeIndex(t.Context(), 1)))
+	require.NoError(t, errors.Join(f.Tidy(t.Context()), f.index.purge(t.Context(), 1)))
 	require.Eventually(t, func() bool { return holding() == "" }, 10*time.Second, time.Millisecond)
 	applied := f.Applied().Index
 	f.reopen()

@@ -21,7 +21,7 @@ func TestTheDigestIsTheSameAfterARestartAndFromASnapshot(t *testing.T) {
 			require.NoError(t, shrink(t.Context(), s))
 			require.NotZero(t, s.Snapshot().Index)
 			require.False(t, whole.Contradicts(s.Digest()))
-			s.indexDamaged.Store(upTo == 200) // The next start makes the index from the snapshot.
+			s.index.damaged.Store(upTo == 200) // The next start makes the index from the snapshot.
 			require.NoError(t, s.Close())
 		}
 		s := mustOpenSmall(t, disk, nil)

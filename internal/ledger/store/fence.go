@@ -26,11 +26,17 @@ func (j job) fence(ctx context.Context) error {
 	return err
 }
 
+// claim returns nil if the purger may change the archive.
+func (p *Purger) claim(ctx context.Context) error {
+	_, rev := p.follow()
+	return p.Fence.raise(ctx, rev)
+}
+
 // claimed is the archive for changes that can bring no removed data back, and so need only the claim.
 func (p *Purger) claimed() pack.Archive {
-	return fenced{p.store.opts.Archive, func(ctx context.Context) error {
+	return fenced{p.opts.Archive, func(ctx context.Context) error {
 		return p.claimLooks.share(ctx, func(ctx context.Context) error {
-			_, err := p.CheckClaim(ctx)
+			_, err := p.Fence.CheckClaim(ctx)
 			return err
 		})
 	}}

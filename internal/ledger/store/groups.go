@@ -186,7 +186,7 @@ func (k *knownPacks) narrow(ctx context.Context, p *Purger) {
 			if _, known := k.members.lastRev.Load(info.Sum); known {
 				return nil
 			}
-			err := p.store.ReadsUntil(ctx).usePack(info, func(r *pack.Reader) error {
+			err := p.ledger.ReadsUntil(ctx).usePack(info, func(r *pack.Reader) error {
 				k.members.lastRev.Store(info.Sum, pack.Purge{Due: k.expiries}.LastRevIn(r))
 				return nil
 			})

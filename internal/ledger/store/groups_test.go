@@ -142,7 +142,7 @@ func TestAGroupThatHasExpiredNeverGrows(t *testing.T) {
 	}
 
 	next(2).Join(snap.Packs, snap.History, 2)
-	s.publish(snap)
+	s.Snapshots.publish(snap)
 	purger := s.NewPurger(new(sync.Mutex), in(founding))
 	purger.removals.Add(expiry)
 	require.False(t, purger.expired(*first), "its group has grown since")

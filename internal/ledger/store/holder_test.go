@@ -24,11 +24,11 @@ func TestALedgerThatHasStartedAfreshWaitsUntilTheHolderStandsStill(t *testing.T)
 	f.opts.Archive = archive
 	purger := f.NewPurger(new(sync.Mutex), in(0))
 	f.startEpoch(1)
-	require.NoError(t, purger.Hold(t.Context(), time.Hour))
+	require.NoError(t, purger.Fence.Hold(t.Context(), time.Hour))
 	f.startEpoch(2)
-	require.ErrorIs(t, purger.Hold(t.Context(), time.Hour), ErrBehind)
+	require.ErrorIs(t, purger.Fence.Hold(t.Context(), time.Hour), ErrBehind)
 	require.ErrorIs(t, purger.claim(t.Context()), ErrBehind)
-	require.NoError(t, purger.Hold(t.Context(), 0))
+	require.NoError(t, purger.Fence.Hold(t.Context(), 0))
 	require.NoError(t, purger.claim(t.Context()))
 }
 
@@ -44,7 +44,7 @@ func TestABucketThatLocksVersionsGainsFewOfTheHolder(t *testing.T) {
 	f.startEpoch(1)
 	for n := range int64(200) {
 		f.commit(saves(2 + n))
-		require.NoError(t, purger.Hold(t.Context(), time.Hour))
+		require.NoError(t, purger.Fence.Hold(t.Context(), time.Hour))
 	}
 	earlier, err := archive.Earlier(t.Context(), "holder.json")
 	require.NoError(t, err)
@@ -52,9 +52,9 @@ func TestABucketThatLocksVersionsGainsFewOfTheHolder(t *testing.T) {
 
 	// So another epoch waits for longer.
 	f.startEpoch(2)
-	purger.seenAt = time.Now().Add(-2 * time.Hour)
-	require.ErrorIs(t, purger.Hold(t.Context(), time.Hour), ErrBehind)
-	require.NoError(t, purger.Hold(t.Context(), time.Hour/seldom))
+	purger.Fence.seenAt = time.Now().Add(-2 * time.Hour)
+	require.ErrorIs(t, purger.Fence.Hold(t.Context(), time.Hour), ErrBehind)
+	require.NoError(t, purger.Fence.Hold(t.Context(), time.Hour/seldom))
 }
 
 func TestAHolderInALockedBucketSaysAtOnceThatItsBackupHasCaughtUp(t *testing.T) {
@@ -64,9 +64,9 @@ func TestAHolderInALockedBucketSaysAtOnceThatItsBackupHasCaughtUp(t *testing.T) 
 	purger := f.NewPurger(new(sync.Mutex), in(0))
 	f.startEpoch(1)
 	for n := range int64(110) {
-		purger.Ships = n == 109
+		purger.Fence.Ships = n == 109
 		f.commit(saves(2 + n))
-		require.NoError(t, purger.Hold(t.Context(), time.Hour))
+		require.NoError(t, purger.Fence.Hold(t.Context(), time.Hour))
 	}
 	holder, err := pack.ReadHolder(t.Context(), archive)
 	require.NoError(t, err)

@@ -73,7 +73,7 @@ func (s *Store) findID(id wire.ChallengeID) (at filing, found bool, err error) {
 		err = scan(s.index, idsKey(nil, slot, index, ""), idsKey(nil, slot, index+1, ""), search)
 	}
 	if !found && err == nil { // The slot is not in memory, or another id has the same digest.
-		err = scanSlot(s.index, slot, search)
+		err = scanSlot(s.index.DB, slot, search)
 	}
 	return at, found, err
 }

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/ledger/disklog"
 )
@@ -32,12 +35,29 @@ var (
 	errIndexOutdated = fmt.Errorf("%w, or of another release", errIndexDamaged)
 )
 
-func (s *Store) openIndex() (Applied, error) {
-	if err := errors.Join(s.opts.FS.RemoveAll(s.path(discarded)), disklog.MakeDir(s.opts.FS, s.path("index"))); err != nil {
+// An index is the Pebble database that finds verdicts and catalog entries. It holds nothing that the snapshot and the log cannot
+// give again, so one that is damaged is deleted when it closes. It is safe for any goroutine, but for pacedAt.
+type index struct {
+	*pebble.DB
+	opts *Options
+	// pace limits the writing of tables. keepPace sets it, in the goroutine that applies, which owns pacedAt.
+	pace    *rate.Limiter
+	pacedAt time.Time
+	// forgot is the revision at which the catalog last forgot a key.
+	forgot atomic.Uint64
+	// manifests counts those that Pebble has begun.
+	manifests atomic.Uint64
+	// compacting is when a purge began to compact it, if one is.
+	compacting atomic.Pointer[time.Time]
+	damaged    atomic.Bool
+}
+
+func (x *index) open() (Applied, error) {
+	if err := errors.Join(x.opts.FS.RemoveAll(x.opts.path(discarded)), disklog.MakeDir(x.opts.FS, x.opts.path("index"))); err != nil {
 		return Applied{}, err
 	}
 	opts := &pebble.Options{
-		FS:                          pacedFS{s.opts.FS, s.pace},
+		FS:                          pacedFS{x.opts.FS, x.pace},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   cacheSize,
@@ -46,21 +66,21 @@ func (s *Store) openIndex() (Applied, error) {
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
-		Logger:                      pebbleLogger{s.opts.Log},
+		Logger:                      pebbleLogger{x.opts.Log},
 		MaxManifestFileSize:         1, // see renewManifest
 		EventListener: &pebble.EventListener{
 			ManifestCreated: func(info pebble.ManifestCreateInfo) {
 				if info.Err == nil {
-					s.manifests.Add(1)
+					x.manifests.Add(1)
 				}
 			},
 			BackgroundError: func(err error) {
-				s.opts.Failed(err)
+				x.opts.Failed(err)
 				time.Sleep(errorPause)
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.indexDamaged.Store(true)
-				s.opts.Failed(fmt.Errorf("%w: %w", errIndexDamaged, info.Details))
+				x.damaged.Store(true)
+				x.opts.Failed(fmt.Errorf("%w: %w", errIndexDamaged, info.Details))
 			},
 		},
 	}
@@ -70,7 +90,7 @@ func (s *Store) openIndex() (Applied, error) {
 		opts.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
 	var err error
-	if s.index, err = pebble.Open(s.path("index"), opts); err != nil {
+	if x.DB, err = pebble.Open(x.opts.path("index"), opts); err != nil {
 		// Pebble has no one kind of error for a file that is missing or cut short. So whatever is
 		// not the disk's own failure is taken for damage, which costs only time.
 		if _, ofDisk := errors.AsType[syscall.Errno](err); !ofDisk || errors.Is(err, fs.ErrNotExist) {
@@ -80,11 +100,11 @@ func (s *Store) openIndex() (Applied, error) {
 	}
 	var applied Applied
 	var current bool
-	_, err = get(s.index, []byte{tableLayout}, func(value []byte) error {
+	_, err = get(x.DB, []byte{tableLayout}, func(value []byte) error {
 		current = bytes.Equal(value, []byte{indexLayout})
 		return nil
 	})
-	used, failure := get(s.index, []byte{tableApplied}, func(value []byte) (err error) {
+	used, failure := get(x.DB, []byte{tableApplied}, func(value []byte) (err error) {
 		applied, err = decodeApplied(value)
 		current = current && err == nil
 		return nil
@@ -94,7 +114,28 @@ func (s *Store) openIndex() (Applied, error) {
 	} else if used && !current {
 		return applied, errIndexOutdated
 	}
-	return applied, s.index.Set([]byte{tableLayout}, []byte{indexLayout}, pebble.NoSync)
+	return applied, x.Set([]byte{tableLayout}, []byte{indexLayout}, pebble.NoSync)
+}
+
+// flushBriefly shortens the next start, which is not worth a long wait on a disk that may be dead.
+func (x *index) flushBriefly() {
+	x.pace.SetLimit(rate.Inf)
+	if flushed, err := x.AsyncFlush(); err == nil {
+		select {
+		case <-flushed:
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+func (x *index) close() (err error) {
+	if x.DB != nil {
+		err = x.Close()
+	}
+	if disk := x.opts.FS; x.damaged.Load() {
+		err = errors.Join(err, disk.RemoveAll(x.opts.path(discarded)), disk.Rename(x.opts.path("index"), x.opts.path(discarded)))
+	}
+	return err
 }
 
 // get passes a key's value to use, which must not keep it.

@@ -70,9 +70,9 @@ func TestPacksAreArchivedWhileAPurgeWaitsAndLaterRemovalsDoNotRestartIt(t *testi
 		s.pack(t)
 		return s.Tidy(t.Context())
 	}))
-	require.Positive(t, s.ArchiveWait())
+	require.Positive(t, s.Snapshots.ArchiveWait())
 	archiveAll(t, purger)
-	require.Zero(t, s.ArchiveWait())
+	require.Zero(t, s.Snapshots.ArchiveWait())
 	require.Equal(t, 3, purger.Pending())
 
 	close(resume)

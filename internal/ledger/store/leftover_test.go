@@ -158,14 +158,14 @@ func TestAnUploadThatWasCutShortIsFinishedWhileErasuresWaitForTheOperator(t *tes
 	info := l.Snapshot().Packs[0]
 	purger := l.NewPurger(new(sync.Mutex), in(0))
 	l.startEpoch(1)
-	require.NoError(t, purger.Hold(t.Context(), 0))
+	require.NoError(t, purger.Fence.Hold(t.Context(), 0))
 	require.NoError(t, purger.newJob().upload(t.Context(), &info))
 	uploaded, err := l.archive.List(t.Context(), "slice-")
 	require.NoError(t, err)
 	l.archive.Objects.Delete(slices.Max(uploaded))
 
 	l.startEpoch(2)
-	require.NoError(t, purger.Hold(t.Context(), 0))
+	require.NoError(t, purger.Fence.Hold(t.Context(), 0))
 	l.remove("guest 0.", len(l.wagers))
 	l.packAll()
 	require.ErrorIs(t, purger.claim(t.Context()), ErrRestarted)

@@ -45,14 +45,14 @@ func (p pacedFile) Write(b []byte) (int, error) {
 }
 
 // keepPace doubles the rate for each step that flushes or compactions are behind, long before Pebble would stop writes.
-func (s *Store) keepPace() {
-	if a := &s.applier; time.Since(a.pacedAt) >= paceEvery {
-		m := s.index.Metrics()
+func (x *index) keepPace() {
+	if time.Since(x.pacedAt) >= paceEvery {
+		m := x.Metrics()
 		behind := max(m.MemTable.Count-2, 0) + max(int64(m.Levels[0].Sublevels)-4, 0)
-		if since := s.compacting.Load(); since != nil {
+		if since := x.compacting.Load(); since != nil {
 			behind += int64(time.Since(*since) / hurryEvery)
 		}
-		s.pace.SetLimit(rate.Limit(int64(indexRate) << min(behind, 10)))
-		a.pacedAt = time.Now()
+		x.pace.SetLimit(rate.Limit(int64(indexRate) << min(behind, 10)))
+		x.pacedAt = time.Now()
 	}
 }

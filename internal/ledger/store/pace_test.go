@@ -13,12 +13,12 @@ func TestTheIndexIsWrittenFasterTheLongerAPurgeWaitsForIt(t *testing.T) {
 	s := mustOpenSmall(t, vfs.NewMem(), nil)
 	defer s.Close()
 	pace := func() float64 {
-		s.applier.pacedAt = time.Time{}
-		s.keepPace()
-		return float64(s.pace.Limit())
+		s.index.pacedAt = time.Time{}
+		s.index.keepPace()
+		return float64(s.index.pace.Limit())
 	}
-	s.compacting.Store(new(time.Now().Add(-3 * hurryEvery)))
+	s.index.compacting.Store(new(time.Now().Add(-3 * hurryEvery)))
 	require.GreaterOrEqual(t, pace(), 8.0*indexRate)
-	require.NoError(t, s.purgeIndex(t.Context(), 0))
+	require.NoError(t, s.index.purge(t.Context(), 0))
 	require.InDelta(t, indexRate, pace(), 1)
 }

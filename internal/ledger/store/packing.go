@@ -41,7 +41,7 @@ func (s *Store) Pack(ctx context.Context, upTo uint64) (bool, error) {
 	if now := s.Applied(); s.Backlog(1) < 1 && !s.cutDue(packed, now.Rev, now.TimeMs, followerLagMs) {
 		return false, nil
 	}
-	snap, err := s.wholeSnapshot()
+	snap, err := s.Snapshots.whole()
 	if err != nil {
 		return false, err
 	}
@@ -52,15 +52,6 @@ func (s *Store) Pack(ctx context.Context, upTo uint64) (bool, error) {
 		return false, err
 	}
 	return true, s.advance(snap)
-}
-
-// wholeSnapshot returns a copy of the snapshot that the caller may change.
-func (s *Store) wholeSnapshot() (*Snapshot, error) {
-	snap, err := ReadSnapshot(s.opts.FS, s.opts.Dir)
-	if err == nil && snap.Index != s.Snapshot().Index {
-		return nil, errors.New("the snapshot on disk has changed")
-	}
-	return snap, err
 }
 
 // tenants lists those that have verdicts in the index.

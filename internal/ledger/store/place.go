@@ -4,15 +4,24 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regioncheck/internal/ledger/disklog"
 )
 
+// An Origin says whether the data folder is a copy.
+//
 // If a ledger has not run since its folders were copied, the archive cannot tell the copy from a restart. But a copied file has
 // another inode. So a replica whose folder is a copy never takes the archive over from an earlier epoch, unless a peer's is not.
 // A folder that has never belonged to the holder, such as an empty one, counts as a copy.
+type Origin struct {
+	opts *Options
+	// copiedBefore is the first entry that the log lacked when it was opened, unless the folder is an original, and then 0.
+	// Once the store is open it only ever becomes 0, from any goroutine, and after placeFile is synced.
+	copiedBefore atomic.Uint64
+}
 
 // placeFile holds a version (1) and its own inode's number, as of when the folder last belonged to the archive's holder.
 const placeFile = "archive-place"
@@ -23,9 +32,9 @@ var ErrCopied = errors.New("this data folder was copied from another, so this ma
 // ErrUnplaced means that neither the data folder nor the archive shows whether the folder is a copy.
 var ErrUnplaced = errors.New("the archive was last written by a release before 0.5.0, so nothing shows that this is no clone: " + TakeOver)
 
-// notePlace reports whether the folder is an original. With adopt it first makes it one.
-func (s *Store) notePlace(adopt bool) (original bool, err error) {
-	file, err := s.opts.FS.OpenReadWrite(s.path(placeFile), vfs.WriteCategoryUnspecified)
+// note reports whether the folder is an original. With adopt it first makes it one.
+func (o *Origin) note(adopt bool) (original bool, err error) {
+	file, err := o.opts.FS.OpenReadWrite(o.opts.path(placeFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false, err
 	}
@@ -37,7 +46,7 @@ func (s *Store) notePlace(adopt bool) (original bool, err error) {
 	place := binary.BigEndian.AppendUint64([]byte{1}, inode(stat))
 	if adopt {
 		_, err = file.WriteAt(place, 0)
-		return true, errors.Join(err, file.Sync(), disklog.SyncDir(s.opts.FS, s.opts.Dir))
+		return true, errors.Join(err, file.Sync(), disklog.SyncDir(o.opts.FS, o.opts.Dir))
 	}
 	noted := make([]byte, len(place))
 	if _, err = file.ReadAt(noted, 0); errors.Is(err, io.EOF) {
@@ -46,30 +55,30 @@ func (s *Store) notePlace(adopt bool) (original bool, err error) {
 	return string(noted) == string(place), err
 }
 
-// loadPlace needs the log to have been read.
-func (s *Store) loadPlace() error {
-	if s.opts.Archive == nil {
+// load is given the index of the last entry in the log.
+func (o *Origin) load(last uint64) error {
+	if o.opts.Archive == nil {
 		return nil
 	}
-	original, err := s.notePlace(false)
-	if last, _ := s.LastIndex(); !original { // it never fails
-		s.copiedBefore.Store(last + 1)
+	original, err := o.note(false)
+	if !original {
+		o.copiedBefore.Store(last + 1)
 	}
 	return err
 }
 
 // Original reports whether the store has an archive, and its folder is no copy.
-func (s *Store) Original() bool { return s.opts.Archive != nil && s.copiedBefore.Load() == 0 }
+func (o *Origin) Original() bool { return o.opts.Archive != nil && o.copiedBefore.Load() == 0 }
 
-// AdoptPlace is for a folder that is shown to be no clone's: a peer's folder is an original, the archive is unused or has been
+// Adopt is for a folder that is shown to be no clone's: a peer's folder is an original, the archive is unused or has been
 // taken over, or its holder has an entry of this log from after the copy.
-func (s *Store) AdoptPlace() error {
-	if s.copiedBefore.Load() == 0 {
+func (o *Origin) Adopt() error {
+	if o.copiedBefore.Load() == 0 {
 		return nil
 	}
-	_, err := s.notePlace(true)
+	_, err := o.note(true)
 	if err == nil {
-		s.copiedBefore.Store(0)
+		o.copiedBefore.Store(0)
 	}
 	return err
 }

@@ -29,7 +29,7 @@ func TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver(t *testing.T)
 		f.startEpoch(epoch)
 		first()
 		purger := f.NewPurger(new(sync.Mutex), in(0))
-		if err = purger.Hold(t.Context(), 0); err != nil {
+		if err = purger.Fence.Hold(t.Context(), 0); err != nil {
 			require.ErrorIs(t, purger.claim(t.Context()), ErrBehind)
 			return err
 		}
@@ -43,7 +43,7 @@ func TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver(t *testing.T)
 	// An emptied replica has no place, and nor has a folder of 0.4.0.
 	require.NoError(t, os.Remove(filepath.Join(copied, placeFile)))
 	require.ErrorIs(t, run(copied, 7, func() {}), ErrCopied)
-	require.Error(t, run(t.TempDir(), 8, func() { require.False(t, f.Original(), "it would vouch for the clone") }))
+	require.Error(t, run(t.TempDir(), 8, func() { require.False(t, f.Origin.Original(), "it would vouch for the clone") }))
 	require.NoError(t, run(copied, 5, func() {
 		_, err := pack.Claim{Turn: 2}.Make(t.Context(), archive)
 		require.NoError(t, err)
@@ -62,7 +62,7 @@ func TestAFolderOfAReleaseThatWroteNoHolderDoesNotTakeTheArchiveOver(t *testing.
 	defer f.Close()
 	f.startEpoch(1)
 	purger := f.NewPurger(new(sync.Mutex), in(0))
-	require.ErrorIs(t, purger.Hold(t.Context(), 0), ErrUnplaced)
+	require.ErrorIs(t, purger.Fence.Hold(t.Context(), 0), ErrUnplaced)
 	require.ErrorIs(t, purger.claim(t.Context()), ErrUnplaced)
-	require.False(t, f.Original(), "it would vouch for its peers")
+	require.False(t, f.Origin.Original(), "it would vouch for its peers")
 }

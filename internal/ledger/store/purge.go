@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,21 +15,34 @@ import (
 	"regioncheck/internal/ledger/pack"
 )
 
+// A purgedLedger is what a Purger reads of the ledger's state.
+type purgedLedger interface {
+	Applied() *Applied
+	Head(tenant string) (entry.Head, error)
+	ReadsUntil(context.Context) Reads
+}
+
 // A Purger takes removed data off the disk and out of the archive, and moves packs from one to the other.
 // It acts only on the removals that the snapshot holds, so that no snapshot lacks the reason why a verdict is gone.
 //
 // Purge, Recheck and RecheckDoubts belong to one goroutine, and Archive to another. Each works in jobs of one pack,
 // so neither waits for the other unless both want the same pack.
 type Purger struct {
-	// CheckBackup, if set, fails if the archive's backup has entries that this ledger lacks. It is for Hold's goroutine.
-	CheckBackup func(context.Context, pack.Claim) error
-	// Ships, for the same goroutine, says that this ledger's backup is up to date, and Late that it keeps one which is not.
-	Ships, Late bool
+	Fence *Fence
 
-	store *Store
+	// These are the parts of the store that may hold removed data.
+	opts      *Options
+	snapshots *Snapshots
+	packs     pack.Folder
+	log       *disklog.Log
+	index     *index
+	search    *SearchIndex
+
+	ledger purgedLedger
+	// applied has every removal that the store has applied.
+	applied *pack.Removals
 	// changing is held by all who change the snapshot or the folder of packs.
 	changing sync.Locker
-	standing Standing
 
 	// mu guards followed and doubts.
 	mu       sync.Mutex
@@ -46,6 +58,7 @@ type Purger struct {
 	clean   sync.Map
 	members atomic.Pointer[expiredMembers]
 
+	// Only Purge's goroutine uses the plain fields below.
 	blanked uint64
 	// interrupted is a pass that the archive's failure has stopped.
 	interrupted *pass
@@ -59,15 +72,14 @@ type Purger struct {
 	// again asks for every removal to be purged once more. distrusting is set from then until a pass has done that.
 	again       atomic.Bool
 	distrusting bool
-	// seen is the archive's holder as Hold last read it, and seenAt when it first did.
-	seen   pack.Holder
-	seenAt time.Time
 }
 
 // NewPurger returns the store's one purger.
 func (s *Store) NewPurger(changing sync.Locker, standing Standing) *Purger {
 	return &Purger{
-		store: s, changing: changing, standing: standing, removals: new(pack.Removals), doubts: map[[32]byte]*doubt{},
+		Fence: &Fence{opts: &s.opts, ledger: s, origin: &s.Origin, standing: standing},
+		opts:  &s.opts, snapshots: &s.Snapshots, packs: s.packs, log: s.log, index: s.index, search: &s.Search, ledger: s, applied: &s.removals,
+		changing: changing, removals: new(pack.Removals), doubts: map[[32]byte]*doubt{},
 		rewriting: semaphore.NewWeighted(rewriteBytes), looks: newLooks(), claimLooks: newLooks(),
 	}
 }
@@ -85,8 +97,8 @@ func (p *Purger) Replaced(info *pack.Info) {
 func (p *Purger) follow() (*Snapshot, uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	snap := p.store.Snapshot()
-	if added := p.store.removals.Between(p.followed, snap.Rev); len(added) > 0 {
+	snap := p.snapshots.latest()
+	if added := p.applied.Between(p.followed, snap.Rev); len(added) > 0 {
 		p.removals.Add(added...)
 		p.followed = added[len(added)-1].Rev
 	}
@@ -121,7 +133,7 @@ func (p *Purger) wholeRest(upTo uint64) pack.Purge {
 
 // pastHead reports whether a span has numbers that this replica has not reached. They are a lost history's, or a peer is ahead.
 func (p *Purger) pastHead(span pack.Span) bool {
-	head, err := p.store.Head(span.Tenant)
+	head, err := p.ledger.Head(span.Tenant)
 	return err != nil || span.Last > head.Seq
 }
 
@@ -136,10 +148,10 @@ func (p *Purger) Purge(ctx context.Context) error {
 	if err := p.startAgainIfAsked(); err != nil {
 		return err
 	}
-	adopted := p.store.adopted.Load()
+	adopted := p.snapshots.adopted.Load()
 	snap, rev := p.follow()
 	// What Tidy deletes may hold removed data too.
-	if rev == 0 || p.store.tidied.Load() < snap.Index || p.done.Swap(snap) == snap {
+	if rev == 0 || p.snapshots.tidied.Load() < snap.Index || p.done.Swap(snap) == snap {
 		return nil
 	}
 	next := &pass{Purger: p, snap: snap, rev: rev, adopted: adopted, discarded: map[[32]byte]bool{}}
@@ -206,7 +218,7 @@ func (p *pass) finish(ctx context.Context, onDisk error) error {
 
 // expired reports whether a pack is to be deleted. A member's group may have grown since the caller got its spans.
 func (p *Purger) expired(info pack.Info) bool {
-	return p.removals.Expired(info.Spans...) && (info.Member == nil || !slices.ContainsFunc(p.store.Snapshot().Packs, func(now pack.Info) bool {
+	return p.removals.Expired(info.Spans...) && (info.Member == nil || !slices.ContainsFunc(p.snapshots.latest().Packs, func(now pack.Info) bool {
 		return now.Sum == info.Sum && !p.removals.Expired(now.Spans...)
 	}))
 }
@@ -215,15 +227,15 @@ func (p *pass) purgeLogAndIndex(ctx context.Context) error {
 	if p.blanked == p.rev {
 		return nil
 	}
-	err := p.locked(func() error { return p.store.log.Blank(p.store.Snapshot().Start) })
-	if err = errors.Join(err, p.store.purgeIndex(ctx, p.blanked)); err == nil {
+	err := p.locked(func() error { return p.log.Blank(p.snapshots.latest().Start) })
+	if err = errors.Join(err, p.index.purge(ctx, p.blanked)); err == nil {
 		p.blanked = p.rev
 	}
 	return err
 }
 
 func (p *pass) purgeDisk(ctx context.Context) (losses, failures error) {
-	names, err := p.store.packs.Names()
+	names, err := p.packs.Names()
 	if err != nil {
 		return nil, err
 	}
@@ -261,7 +273,7 @@ func (p *Purger) Recheck(ctx context.Context, info *pack.Info) error {
 			return nil
 		}
 		p.clean.Delete(info.Sum)
-		snap := p.store.Snapshot()
+		snap := p.snapshots.latest()
 		archived := slices.ContainsFunc(snap.Packs[:snap.Archived], func(other pack.Info) bool { return other.Sum == info.Sum })
 		if !archived || j.packs.Archive == nil {
 			if err := j.purgeFile(ctx, info); err != nil || j.packs.Archive == nil {
@@ -280,30 +292,30 @@ func (p *Purger) Recheck(ctx context.Context, info *pack.Info) error {
 // record notes the pass in the snapshot, and forgets the packs that it has discarded. A pack that has been archived
 // since it began was purged at least as far.
 func (p *pass) record() error {
-	snap, err := p.store.wholeSnapshot()
+	snap, err := p.snapshots.whole()
 	if err != nil {
 		return err
 	}
-	if p.store.adopted.Load() != p.adopted {
+	if p.snapshots.adopted.Load() != p.adopted {
 		return errors.New("a peer's snapshot has been taken meanwhile")
 	}
 	gone := func(info pack.Info) bool { return p.discarded[info.Sum] }
 	snap.Archived = len(slices.DeleteFunc(slices.Clone(snap.Packs[:snap.Archived]), gone))
 	snap.Packs = slices.DeleteFunc(snap.Packs, gone)
 	snap.Purged = p.rev
-	if err := p.store.replaceSnapshot(snap); err != nil {
+	if err := p.snapshots.replace(snap); err != nil {
 		return err
 	}
 	for sum := range p.discarded {
 		p.clean.Delete(sum)
-		err = errors.Join(err, p.store.opts.FS.RemoveAll(p.store.packs.Path(&pack.Info{Sum: sum})))
+		err = errors.Join(err, p.opts.FS.RemoveAll(p.packs.Path(&pack.Info{Sum: sum})))
 	}
-	return errors.Join(err, p.store.packs.Sync())
+	return errors.Join(err, p.packs.Sync())
 }
 
 // Archive moves a pack from the disk to the archive, and returns it. It returns nil if there is none.
 func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
-	info, err := p.store.Unarchived()
+	info, err := p.snapshots.Unarchived()
 	if info == nil {
 		return nil, err
 	}

@@ -22,23 +22,11 @@ func (p *Purger) startAgainIfAsked() error {
 	p.done.Store(nil)
 	p.passed.Clear()
 	p.interrupted, p.distrusting = nil, true
-	err := p.locked(p.store.forgetArchivePurged)
+	err := p.locked(p.snapshots.forgetArchivePurged)
 	if err != nil {
 		p.again.Store(true)
 	}
 	return err
-}
-
-func (s *Store) forgetArchivePurged() error {
-	if s.Snapshot().Purged == 0 {
-		return nil
-	}
-	snap, err := s.wholeSnapshot()
-	if err != nil {
-		return err
-	}
-	snap.Purged = 0
-	return s.replaceSnapshot(snap)
 }
 
 // lookForReturnedData calls PurgeAgain if an object has what an erasure up to that revision took out. Old copies seldom come back alone.
@@ -51,18 +39,9 @@ func (j job) lookForReturnedData(ctx context.Context, info *pack.Info, purged ui
 	return j.packs.UseArchived(ctx, info, func(r *pack.Reader) error {
 		stale, err := erasures.Stale(r)
 		if stale {
-			j.store.opts.Log.Warn("erased data is back in the archive; purging all of it again", "pack", info.Name())
+			j.opts.Log.Warn("erased data is back in the archive; purging all of it again", "pack", info.Name())
 			j.PurgeAgain()
 		}
 		return err
 	})
-}
-
-// doubtPurgedElsewhere keeps a peer's snapshot from vouching for this replica's archive, unless the ledger had that one by then.
-func (s *Store) doubtPurgedElsewhere(snap *Snapshot) error {
-	record, err := snap.ArchiveRecord()
-	if record.Address != s.ArchiveAddress() {
-		snap.Purged = 0
-	}
-	return err
 }

@@ -57,7 +57,7 @@ func holdsUpOnlyItself(err error) bool {
 // purgeArchive visits the snapshot's packs, since one that is not known to be archived may be there too. So may some
 // that it does not name: a lost history's, or those of a replica that had another window.
 func (p *pass) purgeArchive(ctx context.Context) error {
-	snap, archive := p.snap, p.store.opts.Archive
+	snap, archive := p.snap, p.opts.Archive
 	switch {
 	case archive == nil && snap.Archived > 0:
 		return errNoArchive
@@ -100,7 +100,7 @@ func (p *pass) purgeUnindexed(ctx context.Context, known knownPacks, view *searc
 			visits = append(visits, p.visitNamed(i))
 		}
 	}
-	for _, stray := range pack.Unnamed(pack.Unnamed(listed, p.snap.Packs), p.store.Snapshot().Packs) {
+	for _, stray := range pack.Unnamed(pack.Unnamed(listed, p.snap.Packs), p.snapshots.latest().Packs) {
 		visits = append(visits, visit{&stray, func(ctx context.Context, j job) error { return j.purgeStray(ctx, stray) }})
 	}
 	return p.visitAll(ctx, visits)
@@ -129,7 +129,7 @@ func (p *pass) visitNamed(i int) visit {
 	return visit{info, func(ctx context.Context, j job) error {
 		j.consistent = p.believed
 		err := j.purgeObject(ctx, info, i < p.snap.Archived, p.snap.Purged)
-		if pack.Lost(err) && p.store.ReadsUntil(ctx).expiredBy(j.removals, info) {
+		if pack.Lost(err) && p.ledger.ReadsUntil(ctx).expiredBy(j.removals, info) {
 			return j.packs.Discard(ctx, info)
 		}
 		return err

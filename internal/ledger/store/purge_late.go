@@ -16,10 +16,10 @@ import (
 
 // DeleteLateParts deletes the shards of every deleted segment and the slices of every deleted pack, and then the tombstones that are needed no longer.
 func (p *Purger) DeleteLateParts(ctx context.Context, needless []pack.Tombstone) error {
-	if _, err := p.CheckClaim(ctx); err != nil {
+	if _, err := p.Fence.CheckClaim(ctx); err != nil {
 		return err
 	}
-	archive := p.store.opts.Archive
+	archive := p.opts.Archive
 	tombstones, err := pack.Tombstones(ctx, archive)
 	if err != nil {
 		return err
@@ -42,13 +42,13 @@ func (p *Purger) keeps(info *pack.Info) bool {
 // If locks are all that it fails for, it also says whose data has gone all the same. It leaves no lock to the passes, which do not
 // look again at a pack that they have seen clean.
 func (p *Purger) PurgeLatePacks(ctx context.Context, after, upTo uint64) (entry.PartialPurge, error) {
-	snap := p.store.Snapshot() // first, so that a pack which is archived meanwhile shows its earlier version or counts as unarchived
-	listed, replaced, err := pack.ListReplaced(ctx, p.store.opts.Archive)
+	snap := p.snapshots.latest() // first, so that a pack which is archived meanwhile shows its earlier version or counts as unarchived
+	listed, replaced, err := pack.ListReplaced(ctx, p.opts.Archive)
 	if err != nil {
 		return entry.PartialPurge{}, err
 	}
 	var visits []visit
-	for _, stray := range pack.Unnamed(pack.Unnamed(listed, snap.Packs), p.store.Snapshot().Packs) { // Such as one that has landed after it had expired.
+	for _, stray := range pack.Unnamed(pack.Unnamed(listed, snap.Packs), p.snapshots.latest().Packs) { // Such as one that has landed after it had expired.
 		visits = append(visits, visit{&stray, func(ctx context.Context, j job) error { return j.purgeStray(ctx, stray) }})
 	}
 	strays := len(visits)

@@ -118,7 +118,7 @@ func TestATombstoneCostsNoSliceOfAPackThatIsWantedAgain(t *testing.T) {
 				l.land(head)
 			}
 			if !test.named {
-				l.publish(new(Snapshot))
+				l.Snapshots.publish(new(Snapshot))
 			}
 			require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateParts(t.Context(), nil))
 			require.Equal(t, slices, l.objects("slice-"))

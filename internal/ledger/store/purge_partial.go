@@ -19,11 +19,11 @@ func (p *Purger) Partly() entry.PartialPurge {
 }
 
 // Pending counts the removals whose data may still be stored.
-func (p *Purger) Pending() int { return p.store.Unpurged(p.Purged(), p.Partly()) }
+func (p *Purger) Pending() int { return p.Unpurged(p.Purged(), p.Partly()) }
 
 // Unpurged counts the removals after a revision that a partial purge has not finished.
-func (s *Store) Unpurged(after uint64, partial entry.PartialPurge) (count int) {
-	for _, r := range s.removals.Between(after, math.MaxUint64) {
+func (p *Purger) Unpurged(after uint64, partial entry.PartialPurge) (count int) {
+	for _, r := range p.applied.Between(after, math.MaxUint64) {
 		if !partial.Finished(r.Tenant, r.Rev) {
 			count++
 		}
@@ -38,7 +38,7 @@ func (p *pass) notePartial() {
 	for i := range p.snap.Packs {
 		info := &p.snap.Packs[i]
 		// A discarded pack's file stays until the pass is recorded.
-		if _, failed := p.unpurged.Load(info.Sum); failed || p.discarded[info.Sum] && p.store.packs.Has(info) {
+		if _, failed := p.unpurged.Load(info.Sum); failed || p.discarded[info.Sum] && p.packs.Has(info) {
 			left = append(left, info)
 			named[info.Sum] = true
 		}
@@ -48,7 +48,7 @@ func (p *pass) notePartial() {
 			return // A stray pack may be of any tenant.
 		}
 	}
-	if p.store.adopted.Load() == p.adopted {
+	if p.snapshots.adopted.Load() == p.adopted {
 		p.partial.Store(new(p.partialBeside(left, 0, p.rev)))
 	}
 }
@@ -56,7 +56,7 @@ func (p *pass) notePartial() {
 // partialBeside names the tenants whose removals, after one revision and up to another, may have data in the packs that are left.
 func (p *Purger) partialBeside(left []*pack.Info, after, upTo uint64) entry.PartialPurge {
 	partial := entry.PartialPurge{Rev: upTo}
-	for _, r := range p.store.removals.Between(after, upTo) {
+	for _, r := range p.applied.Between(after, upTo) {
 		if !slices.Contains(partial.Except, r.Tenant) && slices.ContainsFunc(left, pack.Purge{Due: []entry.Removal{r}}.Concerns) {
 			partial.Except = append(partial.Except, r.Tenant)
 		}

@@ -286,7 +286,7 @@ func TestAPurgeTakesAReplacedValueOutOfTheIndexsFiles(t *testing.T) {
 	}
 	require.NoError(t, f.index.DeleteRange([]byte{tableChange}, []byte{tableChange + 1}, pebble.NoSync)) // as packing does
 	require.NotEmpty(t, holding())
-	require.NoError(t, f.purgeIndex(t.Context(), 1))
+	require.NoError(t, f.index.purge(t.Context(), 1))
 	require.Eventually(t, func() bool { return holding() == nil }, 10*time.Second, time.Millisecond)
 }
 

@@ -19,9 +19,9 @@ var ErrRestarted = errors.New("all replicas have restarted or had their clocks p
 	"So later erasures and expiries wait at the archive's packs: " + TakeOver)
 
 // revisionAtRestart returns the catalog's revision at the first start afresh since an epoch, or 0 if there has been none.
-func (s *Store) revisionAtRestart(since uint64) (rev uint64, err error) {
+func (f *Fence) revisionAtRestart(since uint64) (rev uint64, err error) {
 	var last uint64
-	err = s.eachOfKind(steady.Kind, func(e entry.Entry) error {
+	err = f.ledger.eachOfKind(steady.Kind, func(e entry.Entry) error {
 		step, err := steady.Decode(e.Value)
 		last = step.Epoch
 		// Only a running replica can measure a leap forward. One far back may be of machines' images, with their memory.
@@ -33,7 +33,7 @@ func (s *Store) revisionAtRestart(since uint64) (rev uint64, err error) {
 		}
 		return err
 	})
-	if last != s.Applied().Epoch { // Cluster version 1 records no steps, so any removal may be a later one.
+	if last != f.ledger.Applied().Epoch { // Cluster version 1 records no steps, so any removal may be a later one.
 		rev = 1
 	}
 	return rev, err
@@ -52,6 +52,6 @@ func (j job) archiveIfNew(ctx context.Context, info *pack.Info) error {
 		return cmp.Or(err, ErrRestarted)
 	}
 	j.onlyAdds = true
-	j.packs.Archive = fenced{j.store.opts.Archive, j.fence}
+	j.packs.Archive = fenced{j.opts.Archive, j.fence}
 	return j.archive(ctx, info)
 }

@@ -49,7 +49,7 @@ func (p *pass) newSalvager(folder string) *salvager {
 		return r.Expiry() && !strings.HasPrefix(folder, asidePrefix(r.MadeIn))
 	}))
 	s := &salvager{
-		disk: p.store.opts.FS, ledger: p.snap, purge: pack.Purge{Removals: pack.NewRemovals(due), Due: due},
+		disk: p.opts.FS, ledger: p.snap, purge: pack.Purge{Removals: pack.NewRemovals(due), Due: due},
 		removals: map[removalTarget][]entry.Removal{}, madeAtRev: map[string]uint64{}, madeAtEntry: map[string]entry.Position{},
 	}
 	for _, r := range p.removals.Between(0, p.rev) {

@@ -47,7 +47,7 @@ type saver struct {
 }
 
 func (s *Store) applySaves(batch *pebble.Batch, next *Applied, command entry.Command) ([]entry.Result, error) {
-	if err := s.recent.moveTo(s.index, next.TimeMs); err != nil {
+	if err := s.recent.moveTo(s.index.DB, next.TimeMs); err != nil {
 		return nil, err
 	}
 	var results []entry.Result
@@ -87,7 +87,7 @@ func (s *Store) applySaves(batch *pebble.Batch, next *Applied, command entry.Com
 // taken reports whether the challenge has a verdict, in an earlier entry or in this one.
 func (s *Store) taken(id wire.ChallengeID, expired bool) (bool, error) {
 	if !expired {
-		if err := s.recent.load(s.index, slotOf(id)); err != nil {
+		if err := s.recent.load(s.index.DB, slotOf(id)); err != nil {
 			return false, err
 		}
 	}

@@ -30,7 +30,7 @@ func TestAPurgeDuringAScanLeavesNothingOnceThatEnds(t *testing.T) {
 	require.NoError(t, f.index.DeleteRange([]byte{tableChange}, []byte{tableChange + 1}, pebble.NoSync)) // as packing does
 	require.NoError(t, f.withCatalog(entry.Range{To: entry.LastKey}, func(_, values *pebble.Iterator) error {
 		put("erased")
-		require.NoError(t, f.purgeIndex(t.Context(), 1))
+		require.NoError(t, f.index.purge(t.Context(), 1))
 		require.True(t, values.Last())
 		require.Contains(t, string(values.Value()), "secret", "the scan keeps its moment")
 		return nil

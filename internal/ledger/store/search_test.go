@@ -163,7 +163,7 @@ func (l *indexed) requireFound() {
 func (l *indexed) requireForgotten() {
 	t := l.t
 	t.Helper()
-	view, err := l.lookAtSegments(t.Context())
+	view, err := l.Search.look(t.Context())
 	require.NoError(t, err)
 	type inPack struct {
 		key search.Key
@@ -214,7 +214,7 @@ func TestASearchAndAPurgeOpenOnlyThePacksThatHaveTheSubject(t *testing.T) {
 		l.fill(1)
 		require.NoError(t, l.settle())
 	}
-	require.LessOrEqual(t, len(l.searching.view.Load().Segments[search.Ready]), 6, "segments are merged")
+	require.LessOrEqual(t, len(l.Search.view.Load().Segments[search.Ready]), 6, "segments are merged")
 	for _, q := range []entry.Query{{Subject: "guest 4."}, {Context: "wager 20."}} {
 		require.Equal(t, 1, l.opened(func() {
 			seqs, err := l.find(l.Read, q)
@@ -299,9 +299,9 @@ func TestAWriterOfTheBucketCannotHideAVerdictFromASearch(t *testing.T) {
 				sum := sha256.Sum256(append([]byte{1, 1, 0}, name...))
 				l.archive.Objects.Store(name, append([]byte{1, 1, 0}, sum[:]...))
 			})(l)
-			l.searching.view.Store(nil)
+			l.Search.view.Store(nil)
 			l.requireFound()
-			require.Equal(t, strings.HasPrefix(name, "shards"), l.IndexDamages() > 0)
+			require.Equal(t, strings.HasPrefix(name, "shards"), l.Search.Damages() > 0)
 			require.NoError(t, l.settle())
 			require.Equal(t, 1, l.opened(func() { _, _ = l.find(l.Read, entry.Query{Context: "wager 3."}) }), "it is made again")
 		})
@@ -400,7 +400,7 @@ func TestTheFirstPurgeOfAMovedArchiveDoesNotBelieveItsIndex(t *testing.T) {
 	require.NoError(t, l.settle())
 	l.archive.Objects.Store(name, copied)
 	l.opts.Archive = elsewhere{l.archive}
-	require.NoError(t, errors.Join(l.noteAddress(), l.settle()))
+	require.NoError(t, errors.Join(l.Snapshots.noteAddress(), l.settle()))
 	l.requireForgotten()
 }
 
@@ -417,7 +417,7 @@ func TestOnePackThatIsBackUnpurgedHasAllPurgedAgain(t *testing.T) {
 		l.archive.Objects.Store(info.Name(), copied[info.Name()])
 	}
 	purger := l.NewPurger(new(sync.Mutex), in(founding))
-	require.NoError(t, l.ForgetPurged()) // as a try at a repair does
+	require.NoError(t, forgetPurged(&l.opts)) // as a try at a repair does
 	require.NoError(t, purger.Recheck(t.Context(), &packs[1]))
 	require.NoError(t, purger.Purge(t.Context()))
 	require.Empty(t, packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("bettor 1.")))
@@ -452,7 +452,7 @@ func TestAContextIsFoundInAMovedArchiveWhoseIndexIsFromBeforeAPurge(t *testing.T
 		}
 	}
 	l.opts.Archive = elsewhere{l.archive}
-	require.NoError(t, errors.Join(l.noteAddress(), l.settle()))
+	require.NoError(t, errors.Join(l.Snapshots.noteAddress(), l.settle()))
 	l.requireFound()
 	require.NoError(t, l.settle())
 	l.requireForgotten()
@@ -528,12 +528,12 @@ func TestALockedSearchIndexHoldsUpAPurgeAndNotArchiving(t *testing.T) {
 	l := newIndexed(t)
 	l.fill(leastIndexed)
 	require.NoError(t, l.settle())
-	behind, err := l.wholeSnapshot() // as a follower that has yet to archive the last pack
+	behind, err := l.Snapshots.whole() // as a follower that has yet to archive the last pack
 	require.NoError(t, err)
 	behind.Archived--
 	last := &behind.Packs[behind.Archived]
 	object, err := pack.ReadObject(t.Context(), l.archive, last.Name())
-	require.NoError(t, errors.Join(err, disklog.WriteFile(l.opts.FS, l.packs.Path(last), object), l.replaceSnapshot(behind)))
+	require.NoError(t, errors.Join(err, disklog.WriteFile(l.opts.FS, l.packs.Path(last), object), l.Snapshots.replace(behind)))
 	l.archive.Locked.Store(true)
 	l.remove("bettor 0.", len(l.wagers))
 	require.ErrorIs(t, l.settle(), pack.ErrKept)

@@ -208,7 +208,7 @@ func (snap *Snapshot) fill(index *pebble.DB) error {
 }
 
 // Snapshot returns the store's snapshot. The caller must not change it.
-func (s *Store) Snapshot() *Snapshot { return s.snapshot.Load() }
+func (s *Store) Snapshot() *Snapshot { return s.Snapshots.latest() }
 
 // loadSnapshot brings an index that is behind the snapshot up to it.
 func (s *Store) loadSnapshot(applied Applied) (Applied, error) {
@@ -219,7 +219,7 @@ func (s *Store) loadSnapshot(applied Applied) (Applied, error) {
 	if err != nil {
 		return applied, beyondRepair(err)
 	}
-	s.publish(snap)
+	s.Snapshots.publish(snap)
 	if trimmed, err := s.trimmed(); err != nil {
 		return applied, err
 	} else if trimmed > snap.Index {
@@ -229,5 +229,5 @@ func (s *Store) loadSnapshot(applied Applied) (Applied, error) {
 		applied.Version = max(applied.Version, version.V1) // An empty index has none.
 		return applied, nil
 	}
-	return snap.Applied, beyondRepair(snap.fill(s.index))
+	return snap.Applied, beyondRepair(snap.fill(s.index.DB))
 }

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,58 +49,56 @@ type Options struct {
 	Failed func(error)
 }
 
-// A Store is an open data folder. Write belongs to one goroutine and Apply to
-// one; reads are safe at any time before Close.
+func (o *Options) path(name string) string { return o.FS.PathJoin(o.Dir, name) }
+
+// archiveAddress is empty if there is no archive.
+func (o *Options) archiveAddress() string {
+	if named, ok := o.Archive.(fmt.Stringer); ok {
+		return named.String()
+	}
+	return ""
+}
+
+// A Store is an open data folder. It writes the log, applies committed entries to the index, and answers reads. What is applied is
+// always a prefix of the committed log, and the snapshot is never ahead of it.
+//
+// Write belongs to one goroutine and Apply to one. Pack, Tidy, Fetch and Adopt take turns with the Purger's changes, under its lock.
+// Reads are safe at any time before Close. Purging, the archive's fencing and the upkeep of the search index are other types' work.
 type Store struct {
 	// Reads are those that only Options.Context ends.
 	Reads
+	// These parts guard their own state.
+	Snapshots Snapshots
+	Search    SearchIndex
+	Origin    Origin
+	index     *index
+	log       *disklog.Log
+	tail      tail
+	removals  pack.Removals
+	extents   extents
+	sweeps    sweeps
+	digests   digests
+	watch     watch
+	recent    recent
+	// trees holds a *windowTree for each tenant whose tree has been asked for.
+	trees sync.Map
+
 	opts  Options
-	log   *disklog.Log
-	index *pebble.DB
-	pace  *rate.Limiter
-	tail  tail
+	packs pack.Folder
+
+	// These belong to the goroutine that writes.
 	state consensus.State
 	// folderVersion is the cluster version that the state file says the folder needs.
 	folderVersion version.Cluster
 	gap           *disklog.GapError
-	packs         pack.Folder
 
-	removals  pack.Removals
-	searching searching
-	extents   extents
-	sweeps    sweeps
-
-	snapshot atomic.Pointer[Snapshot]
-	// replacing is held to write the snapshot's file, and guards installed.
-	replacing sync.Mutex
-	installed bool
-	tidied    atomic.Uint64 // the snapshot's index at the last Tidy
-	// lastTrimmed belongs to Tidy, and is nil until that has deleted a snapshot's rows of the index.
-	lastTrimmed *Snapshot
-
+	// Only the goroutine that applies changes these.
 	applied atomic.Pointer[Applied]
 	mark    atomic.Pointer[entry.Mark]
 	applier applier
-	digests digests
-	watch   watch
-	recent  recent
-	// trees holds a *windowTree for each tenant whose tree has been asked for.
-	trees sync.Map
-	// forgot is the revision at which the catalog last forgot a key. manifests counts those that the index has begun.
-	forgot    atomic.Uint64
-	manifests atomic.Uint64
-	// compacting is when a purge began to compact the index, if one is.
-	compacting atomic.Pointer[time.Time]
-	// indexDamaged makes Close discard the index.
-	indexDamaged atomic.Bool
-	// fetched is the index of the last peer's snapshot for which packs were copied here.
-	fetched atomic.Uint64
-	// adopted counts the peers' snapshots that the store has taken while it was open.
-	adopted atomic.Uint64
-	// waiting has the time since which each pack has been waiting for the archive.
-	waiting sync.Map
-	// copiedBefore is the first entry that the log lacked when it was opened, unless the folder is an original, and then 0.
-	copiedBefore atomic.Uint64
+
+	// lastTrimmed belongs to Tidy, and is nil until that has deleted a snapshot's rows of the index.
+	lastTrimmed *Snapshot
 }
 
 // Open opens or makes a data folder, and applies what its log shows to be
@@ -131,12 +128,15 @@ func Lock(fs vfs.FS, dir string) (io.Closer, error) {
 
 func open(opts Options) (*Store, error) {
 	opts.Context = cmp.Or(opts.Context, context.Background())
-	s := &Store{opts: opts, folderVersion: version.V1, pace: rate.NewLimiter(indexRate, indexBurst)}
-	s.searching.looks = newLooks()
+	s := &Store{opts: opts, folderVersion: version.V1}
+	s.index = &index{opts: &s.opts, pace: rate.NewLimiter(indexRate, indexBurst)}
+	s.Search = SearchIndex{opts: &s.opts, catalog: s, looks: newLooks()}
+	s.Origin = Origin{opts: &s.opts}
 	s.Reads = Reads{store: s, ctx: opts.Context}
 	s.log = disklog.Open(opts.FS, s.path("log"), cmp.Or(opts.SegmentSize, uint32(opts.packBytes())))
 	s.log.PrepareSegments()
 	s.packs = pack.Folder{FS: opts.FS, Dir: s.path(PacksDir), Archive: opts.Archive, Removals: &s.removals}
+	s.Snapshots = Snapshots{opts: &s.opts, packs: s.packs}
 	if err := s.load(); err != nil {
 		if pebble.IsCorruptionError(err) {
 			err = fmt.Errorf("%w: %w", errIndexDamaged, err)
@@ -147,14 +147,17 @@ func open(opts Options) (*Store, error) {
 				level = slog.LevelInfo
 			}
 			s.opts.Log.Log(opts.Context, level, "the index is of no use; making it again from the log", "error", err)
-			s.indexDamaged.Store(true)
+			s.index.damaged.Store(true)
 		}
 		return nil, errors.Join(err, s.release())
 	}
 	return s, nil
 }
 
-func (s *Store) path(name string) string { return s.opts.FS.PathJoin(s.opts.Dir, name) }
+func (s *Store) path(name string) string { return s.opts.path(name) }
+
+// Packs returns the store's folder of packs.
+func (s *Store) Packs() pack.Folder { return s.packs }
 
 func (s *Store) load() error {
 	if err := errors.Join(disklog.MakeDir(s.opts.FS, s.path("log")), s.loadState()); err != nil {
@@ -164,7 +167,7 @@ func (s *Store) load() error {
 	if err := s.saveState(s.state); err != nil {
 		return err
 	}
-	applied, err := s.openIndex()
+	applied, err := s.index.open()
 	if err == nil {
 		applied, err = s.loadSnapshot(applied)
 	}
@@ -172,7 +175,7 @@ func (s *Store) load() error {
 		return err
 	}
 	revoked, err := s.versions(entry.Txn{If: []entry.Cond{{Key: entry.LastRevocationKey}}})
-	if err = errors.Join(err, s.loadRemovals(), s.loadSum(), s.noteAddress()); err != nil {
+	if err = errors.Join(err, s.loadRemovals(), s.loadSum(), s.Snapshots.noteAddress()); err != nil {
 		return err
 	}
 	applied.revokedRev = revoked[entry.LastRevocationKey].rev
@@ -184,7 +187,8 @@ func (s *Store) load() error {
 	if err := s.replayLog(); err != nil {
 		return err
 	}
-	return errors.Join(s.requireVersion(s.Applied().Version), s.loadPlace())
+	last, _ := s.LastIndex() // it never fails
+	return errors.Join(s.requireVersion(s.Applied().Version), s.Origin.load(last))
 }
 
 // replayLog applies what the index lacks, up to any damage.
@@ -249,24 +253,8 @@ func (s *Store) DiskBytes() uint64 {
 
 // Close releases the folder. It need not be called for the data to be safe.
 func (s *Store) Close() error {
-	s.pace.SetLimit(rate.Inf)
-	// A flush shortens the next start, but is not worth a long wait on a disk that may be dead.
-	if flushed, err := s.index.AsyncFlush(); err == nil {
-		select {
-		case <-flushed:
-		case <-time.After(time.Second):
-		}
-	}
+	s.index.flushBriefly()
 	return s.release()
 }
 
-func (s *Store) release() error {
-	err := s.log.Close()
-	if s.index != nil {
-		err = errors.Join(err, s.index.Close())
-	}
-	if s.indexDamaged.Load() {
-		err = errors.Join(err, s.opts.FS.RemoveAll(s.path(discarded)), s.opts.FS.Rename(s.path("index"), s.path(discarded)))
-	}
-	return err
-}
+func (s *Store) release() error { return errors.Join(s.log.Close(), s.index.close()) }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -113,8 +114,8 @@ func (s *Store) Fetch(ctx context.Context, from Source) (*Snapshot, error) {
 	if snap.Archived > 0 && s.opts.Archive == nil {
 		return nil, errNoArchive
 	}
-	s.fetched.Store(snap.Index)
-	if err := cmp.Or(s.ForgetPurged(), snap.fetchRows(s.opts.FS, s.opts.Dir)); err != nil {
+	s.Snapshots.fetched.Store(snap.Index)
+	if err := cmp.Or(forgetPurged(&s.opts), snap.fetchRows(s.opts.FS, s.opts.Dir)); err != nil {
 		return nil, err
 	}
 	return snap, errors.Join(from.CopyPacks(ctx, snap, s.packs), s.inherit(snap))
@@ -123,9 +124,9 @@ func (s *Store) Fetch(ctx context.Context, from Source) (*Snapshot, error) {
 // Install replaces the whole log with a fetched snapshot that is ahead of all that is applied. It
 // belongs to the goroutine that writes. The store must then be opened again.
 func (s *Store) Install(snap *Snapshot) (err error) {
-	s.replacing.Lock()
-	defer s.replacing.Unlock()
-	s.installed = true
+	s.Snapshots.replacing.Lock()
+	defer s.Snapshots.replacing.Unlock()
+	s.Snapshots.installed = true
 	if err := s.requireVersion(snap.Version); err != nil {
 		return err
 	}
@@ -159,6 +160,39 @@ func (s *Store) Adopt(snap *Snapshot, upTo uint64) error {
 	} else if !same {
 		return errors.New("its snapshot is of other entries than the log here")
 	}
-	defer s.adopted.Add(1)
+	defer s.Snapshots.adopted.Add(1)
 	return s.advance(snap)
+}
+
+// inherit gives a peer's snapshot the purging that this store still owes. A put that began before the peer's purge may have ended after it.
+func (s *Store) inherit(snap *Snapshot) error {
+	own := s.Snapshot()
+	if aside, err := s.log.Aside(); err != nil {
+		return err
+	} else if len(aside) > 0 {
+		snap.Purged = min(snap.Purged, own.Purged)
+	}
+	if s.opts.Archive == nil {
+		return nil
+	}
+	if len(own.Packs) == 0 {
+		return s.doubtPurgedElsewhere(snap)
+	}
+	list, err := snap.Removals()
+	removals, listed := pack.NewRemovals(list), map[[32]byte]bool{}
+	for i := range snap.Packs {
+		listed[snap.Packs[i].Sum] = true
+	}
+	expired := slices.DeleteFunc(slices.Clone(own.Packs), func(info pack.Info) bool { return listed[info.Sum] || !removals.Expired(info.Spans...) })
+	snap.Packs, snap.Archived, snap.Purged = append(expired, snap.Packs...), len(expired)+snap.Archived, min(snap.Purged, own.Purged)
+	return err
+}
+
+// doubtPurgedElsewhere keeps a peer's snapshot from vouching for this replica's archive, unless the ledger had that one by then.
+func (s *Store) doubtPurgedElsewhere(snap *Snapshot) error {
+	record, err := snap.ArchiveRecord()
+	if record.Address != s.ArchiveAddress() {
+		snap.Purged = 0
+	}
+	return err
 }

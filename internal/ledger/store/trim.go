@@ -16,24 +16,7 @@ func (s *Store) advance(snap *Snapshot) (err error) {
 	if snap.Start, _, err = s.locate(snap.Index + 1); err != nil {
 		return err
 	}
-	return s.replaceSnapshot(snap)
-}
-
-var errInstalled = errors.New("the store has been given a snapshot, and must be opened again")
-
-// replaceSnapshot stops the store if it fails, since either file may then be on disk.
-func (s *Store) replaceSnapshot(snap *Snapshot) error {
-	s.replacing.Lock()
-	defer s.replacing.Unlock()
-	if s.installed {
-		return errInstalled
-	}
-	if err := snap.Write(s.opts.FS, s.opts.Dir); err != nil {
-		s.opts.Failed(err)
-		return err
-	}
-	s.publish(snap)
-	return nil
+	return s.Snapshots.replace(snap)
 }
 
 // trimmed returns the index of the last snapshot for which rows have been deleted.
@@ -49,13 +32,13 @@ func (s *Store) trimmed() (index uint64, err error) {
 // are not its packs. Nothing reads them, so it may be cut short at any point.
 func (s *Store) Tidy(ctx context.Context) error {
 	snap := s.Snapshot()
-	if s.tidied.Load() == snap.Index || ctx.Err() != nil { // a store that is stopping may be about to Install
+	if s.Snapshots.tidied.Load() == snap.Index || ctx.Err() != nil { // a store that is stopping may be about to Install
 		return ctx.Err()
 	}
 	if err := errors.Join(s.log.Trim(snap.Start), s.trimIndex(ctx, snap), s.packs.Keep(snap.Packs), snap.keepRows(s.opts.FS, s.opts.Dir)); err != nil {
 		return err
 	}
-	s.tidied.Store(snap.Index)
+	s.Snapshots.tidied.Store(snap.Index)
 	return nil
 }
 

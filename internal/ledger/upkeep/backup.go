@@ -34,8 +34,8 @@ const (
 // An age that is not known is never reported as less than unknownAge.
 type Backup struct {
 	*host
-	purger *store.Purger
-	log    Log
+	fence *store.Fence
+	log   Log
 	// tombstonesUpTo is the revision up to which the archive has the tombstone log.
 	tombstonesUpTo func() uint64
 
@@ -113,7 +113,7 @@ func (b *Backup) shipDuring(term uint64) error {
 	return nil
 }
 
-// reclaim is the purger's, once the leader is sure that its log has parted from the archive's, and that its epoch goes on.
+// reclaim is the fence's, once the leader is sure that its log has parted from the archive's, and that its epoch goes on.
 func (b *Backup) reclaim(ctx context.Context, term uint64) error {
 	if b.ledger.Linearize() != nil || b.store.Mark().Term != term {
 		return store.ErrBehind
@@ -125,14 +125,14 @@ func (b *Backup) reclaim(ctx context.Context, term uint64) error {
 	} else if b.asShipper(term).Confirm() != nil {
 		return store.ErrBehind
 	}
-	return b.purger.Reclaim(ctx, term)
+	return b.fence.Reclaim(ctx, term)
 }
 
 // mayShipEarly reports whether this ledger may serve, and nothing shows it to be a clone.
 func (b *Backup) mayShipEarly() bool {
 	applied := b.store.Applied()
 	record, _, err := b.store.ArchiveRecord()
-	return err == nil && record.ComparedIn == applied.Epoch && b.store.Original()
+	return err == nil && record.ComparedIn == applied.Epoch && b.store.Origin.Original()
 }
 
 func unlessEnded(ctx context.Context, err error) error {
@@ -145,7 +145,7 @@ func unlessEnded(ctx context.Context, err error) error {
 func (b *Backup) asShipper(term uint64) shipping.Leader {
 	return shipping.Leader{
 		Store: b.store, Archive: b.cfg.Archive, Signer: b.cfg.Identity, Term: term,
-		Entries: b.log.Entries, Claim: b.purger.CheckClaim,
+		Entries: b.log.Entries, Claim: b.fence.CheckClaim,
 		Key:    b.cfg.BackupKey,
 		Listed: b.tombstonesUpTo,
 		Confirm: func() error {

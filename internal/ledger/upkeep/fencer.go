@@ -21,7 +21,7 @@ const claimTimeout = 10 * time.Second
 // fresh. What the next leader must know goes in the ledger, so a fencer has no state of its own.
 type fencer struct {
 	*host
-	purger *store.Purger
+	fence  *store.Fence
 	backup *Backup
 }
 
@@ -41,7 +41,7 @@ func (f *fencer) keepClaim(quiet time.Duration) error {
 	ctx, cancel := context.WithTimeout(f.ctx, claimTimeout)
 	defer cancel()
 	if !f.ledger.Status().Leader || f.ledger.Linearize() != nil {
-		_, err := f.purger.CheckClaim(ctx)
+		_, err := f.fence.CheckClaim(ctx)
 		return err
 	}
 	if f.clock.NowMs()-f.store.Applied().TimeMs > holdEvery.Milliseconds()/2 && !f.full() {
@@ -54,7 +54,7 @@ func (f *fencer) keepClaim(quiet time.Duration) error {
 	return err
 }
 
-// hold is the purger's Hold. It keeps in the ledger what the next leader must know: which archive this is, and for how long an
+// hold is the fence's Hold. It keeps in the ledger what the next leader must know: which archive this is, and for how long an
 // earlier epoch's holder has stood still.
 func (f *fencer) hold(ctx context.Context, quiet time.Duration) error {
 	record, _, err := f.store.ArchiveRecord()
@@ -63,13 +63,13 @@ func (f *fencer) hold(ctx context.Context, quiet time.Duration) error {
 	}
 	epoch := f.store.Applied().Epoch
 	if watch := record.Watch; watch.Epoch == epoch && f.clock.Read().Epoch == epoch {
-		f.purger.Saw(watch.Holder, f.localTime(watch.SinceMs))
+		f.fence.Saw(watch.Holder, f.localTime(watch.SinceMs))
 	}
-	f.purger.CheckBackup = f.backup.asShipper(f.ledger.Status().Term).CheckLog
-	f.purger.Ships = f.ships() && f.backup.Age() < unknownAge
-	f.purger.Late = f.ships() && !f.purger.Ships
-	err = f.purger.Hold(ctx, quiet)
-	seen, seenAt := f.purger.Seen()
+	f.fence.CheckBackup = f.backup.asShipper(f.ledger.Status().Term).CheckLog
+	f.fence.Ships = f.ships() && f.backup.Age() < unknownAge
+	f.fence.Late = f.ships() && !f.fence.Ships
+	err = f.fence.Hold(ctx, quiet)
+	seen, seenAt := f.fence.Seen()
 	switch {
 	case errors.Is(err, store.ErrWatching) && (record.Watch.Epoch != epoch || record.Watch.Holder != seen):
 		watch := store.HolderWatch{Holder: seen, Epoch: epoch, SinceMs: f.ledgerTime(seenAt)}

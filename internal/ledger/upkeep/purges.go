@@ -53,5 +53,5 @@ func (p *Purges) Progress(leads bool) (purged uint64, partly entry.PartialPurge,
 	if partly.Rev <= purged {
 		partly = entry.PartialPurge{}
 	}
-	return purged, partly, p.store.Unpurged(purged, partly)
+	return purged, partly, p.purger.Unpurged(purged, partly)
 }

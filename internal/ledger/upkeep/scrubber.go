@@ -86,7 +86,7 @@ func (s *Scrubber) restorePack(info *pack.Info) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	for name := range s.peers.Links() {
-		if _, lost := s.lost.Load(info.Name()); lost && !s.full() && s.store.ForgetPurged() == nil &&
+		if _, lost := s.lost.Load(info.Name()); lost && !s.full() && s.purger.ForgetPurged() == nil &&
 			s.peers.source(s.ctx, name).CopyPack(s.ctx, info, s.store.Packs()) == nil {
 			s.lost.Delete(info.Name())
 			s.purger.Replaced(info)

@@ -45,7 +45,7 @@ func (s *Service) archiveProblem() string {
 		problems = append(problems, fmt.Sprint(name, " is missing or altered"))
 		break
 	}
-	if wait := s.store.ArchiveWait(); wait > lateAfter && len(problems) == 0 {
+	if wait := s.store.Snapshots.ArchiveWait(); wait > lateAfter && len(problems) == 0 {
 		problems = append(problems, fmt.Sprintf("a pack has waited %v for the archive, which takes packs more slowly than they are made", wait.Round(time.Minute)))
 	}
 	if age := s.Backup.Age(); age > backupLateAfter {
@@ -59,5 +59,5 @@ func (s *Service) Unindexed() int {
 	if !s.ledger.Status().Leader {
 		return 0
 	}
-	return s.store.Unindexed()
+	return s.store.Search.Unindexed(s.store.Snapshot())
 }

@@ -37,7 +37,7 @@ const (
 // Only run's goroutine sets readIn and archivedRev. Any may read them.
 type TombstoneCopy struct {
 	*host
-	purger     *store.Purger
+	fence      *store.Fence
 	tombstones *TombstoneLog
 	// compared is the Comparison's. Nothing is written before it holds.
 	compared func() bool
@@ -59,7 +59,7 @@ func (a *TombstoneCopy) run() {
 	close(a.looked)
 
 	lister := a.chores.begin(listChore)
-	archiver := store.ListArchiver{Purger: a.purger, Signer: a.cfg.Identity, Take: a.takeSurveyed}
+	archiver := store.ListArchiver{Store: a.store, Fence: a.fence, Signer: a.cfg.Identity, Take: a.takeSurveyed}
 	archiver.Survey = func(ctx context.Context) (*store.ListSurvey, error) {
 		trust, _, err := a.trust(ctx)
 		if err = cmp.Or(err, a.ledger.Linearize()); err != nil {
@@ -220,7 +220,7 @@ func (a *TombstoneCopy) surveyAtStart(ctx context.Context, claim pack.Claim, com
 		return nil, err
 	}
 	if lost {
-		if _, err := a.purger.CheckClaim(ctx); err != nil && !errors.Is(err, store.ErrWatching) {
+		if _, err := a.fence.CheckClaim(ctx); err != nil && !errors.Is(err, store.ErrWatching) {
 			return nil, err
 		}
 		return a.store.SurveyLists(ctx, trust, 0, lastHistory)

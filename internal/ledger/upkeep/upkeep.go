@@ -68,8 +68,8 @@ func New(ctx context.Context, cfg Config, s *store.Store, c *clock.Clock, ledger
 	purger := s.NewPurger(changing, h.standing)
 
 	tombstones := &TombstoneLog{host: h, peers: peers, log: log, file: cfg.Tombstones, replaying: semaphore.NewWeighted(1)}
-	tombstoneCopy := &TombstoneCopy{host: h, purger: purger, tombstones: tombstones, looked: make(chan struct{})}
-	backup := &Backup{host: h, purger: purger, log: log, tombstonesUpTo: tombstoneCopy.archivedRev.Load}
+	tombstoneCopy := &TombstoneCopy{host: h, fence: purger.Fence, tombstones: tombstones, looked: make(chan struct{})}
+	backup := &Backup{host: h, fence: purger.Fence, log: log, tombstonesUpTo: tombstoneCopy.archivedRev.Load}
 	comparison := &Comparison{host: h, backup: backup, tombstoneCopy: tombstoneCopy}
 	scrubber := &Scrubber{host: h, purger: purger, peers: peers, changing: changing, repairs: make(chan *pack.Info, 1)}
 	purges := &Purges{host: h, purger: purger, scrubber: scrubber, backup: backup}
@@ -82,7 +82,7 @@ func New(ctx context.Context, cfg Config, s *store.Store, c *clock.Clock, ledger
 		Packer: &Packer{
 			host: h, peers: peers, log: log, scrubber: scrubber, comparison: comparison, changing: changing, offers: make(chan *consensus.Offer, 1),
 		},
-		fencer:     &fencer{host: h, purger: purger, backup: backup},
+		fencer:     &fencer{host: h, fence: purger.Fence, backup: backup},
 		uploader:   &uploader{host: h, purger: purger, peers: peers, scrubber: scrubber},
 		indexer:    &indexer{host: h, purger: purger, scrubber: scrubber},
 		lastLister: &lastLister{host: h, purger: purger, peers: peers, purges: purges, backup: backup},

@@ -46,7 +46,7 @@ func (u *uploader) uploads() bool {
 
 // letUploaderGo waits a while for the next pack to be in the archive, or each replica would send it at once.
 func (u *uploader) letUploaderGo() {
-	info, _ := u.store.Unarchived() // Archive meets any error again
+	info, _ := u.store.Snapshots.Unarchived() // Archive meets any error again
 	if info == nil {
 		return
 	}

@@ -4,76 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
-
-	"github.com/go-json-experiment/json"
 
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/search"
 )
-
-// searchKind is the kind of the catalog's one entry with searchSettings. It has a version (1) and JSON.
-const searchKind = "searchindex"
-
-// searchSettings are what the ledger itself keeps of the search index.
-type searchSettings struct {
-	// Secret is zero until the index has been begun.
-	Secret search.Secret `json:"secret"`
-	// BegunIn is the archive and the history in which it was.
-	BegunIn string `json:"begun_in"`
-	// CaughtUp is set once it has covered the archive. Only replicas of 0.7.0 go by it: until then they believe a pack's own pages of subjects.
-	CaughtUp bool `json:"caught_up,omitzero"`
-}
-
-func (s *Store) searchSettings() (settings searchSettings, err error) {
-	err = s.eachOfKind(searchKind, func(e entry.Entry) error {
-		if len(e.Value) == 0 || e.Value[0] != 1 {
-			return errors.New("the search index needs a newer version of this program")
-		}
-		return json.Unmarshal(e.Value[1:], &settings)
-	})
-	return settings, err
-}
-
-// searching is what a store remembers of the search index.
-type searching struct {
-	view  atomic.Pointer[search.View]
-	looks looks
-	// damaged has the ids of the segments in which a shard was found missing or altered, and damages counts them.
-	damaged sync.Map
-	damages atomic.Int64
-}
-
-// lookAtSegments returns a view from a listing that began after the call.
-func (s *Store) lookAtSegments(ctx context.Context) (*search.View, error) {
-	err := s.searching.looks.share(ctx, func(ctx context.Context) error {
-		settings, err := s.searchSettings()
-		if err != nil {
-			return err
-		}
-		view, err := settings.Secret.Look(ctx, s.opts.Archive, s.searching.view.Load())
-		if err == nil {
-			s.searching.view.Store(view)
-		}
-		return err
-	})
-	return s.searching.view.Load(), err
-}
-
-// noteLostShard has a segment made again, unless it has merely been retired.
-func (s *Store) noteLostShard(ctx context.Context, segment *search.Segment, cause error) (*search.View, error) {
-	view, err := s.lookAtSegments(ctx)
-	if err == nil && slices.Contains(view.Segments[search.Ready], segment) {
-		if _, known := s.searching.damaged.Swap(segment.ID, true); !known {
-			s.searching.damages.Add(1)
-			s.opts.Log.Error("part of the search index is missing or altered; searches are slow until it has been made again", "error", cause)
-		}
-	}
-	return view, err
-}
 
 // segmentsAtOnce is the most that a search looks up in one round. It starts with fewer, since a page may fill in the first.
 const segmentsAtOnce = 32
@@ -103,11 +39,11 @@ type lead struct {
 func (l *lead) indexed() bool { return l.cover.Segment != nil }
 
 func (r *reader) newFinder(snap *Snapshot) (f *finder, err error) {
-	f = &finder{reader: r, snap: snap, view: r.store.searching.view.Load(), found: map[*search.Segment]map[uint32][]int{}}
+	f = &finder{reader: r, snap: snap, view: r.store.Search.view.Load(), found: map[*search.Segment]map[uint32][]int{}}
 	if r.store.opts.Archive == nil || r.query.Subject+r.query.Context == "" {
 		return f, nil
 	}
-	f.settings, err = r.store.searchSettings()
+	f.settings, err = r.store.Search.settings()
 	if r.query.Subject != "" {
 		f.key = f.settings.Secret.Subject(entry.SubjectHash(r.query.Tenant, r.query.Subject))
 	} else {
@@ -133,7 +69,7 @@ func (f *finder) lead(at int) (lead, error) {
 		case !f.fresh:
 			f.fresh = true
 			err = f.waiting(func(ctx context.Context) (err error) {
-				f.view, err = f.store.lookAtSegments(ctx)
+				f.view, err = f.store.Search.look(ctx)
 				return err
 			})
 		default:
@@ -171,7 +107,7 @@ func (f *finder) lookUp(ctx context.Context, segments []*search.Segment) (err er
 	for i, segment := range segments {
 		f.found[segment] = nil
 		if err = failures[i]; pack.Lost(err) {
-			f.view, err = f.store.noteLostShard(ctx, segment, err)
+			f.view, err = f.store.Search.noteLostShard(ctx, segment, err)
 		} else if err == nil {
 			f.found[segment] = blocksByPack(entries[i])
 		}
@@ -224,9 +160,9 @@ var errStaleEntry = errors.New("it lists a context that has left its pack")
 // the segment may be from before a purge and the pack from after it. No later purge can find such a context, so the segment is
 // made again. A writer of the bucket gains nothing by that, since deleting a shard has the same effect.
 func (f *finder) blameMissingContext(ctx context.Context, segment *search.Segment) error {
-	if f.query.Subject != "" || f.settings.BegunIn == f.store.whereabouts() {
+	if f.query.Subject != "" || f.settings.BegunIn == f.store.Search.whereabouts() {
 		return pack.ErrAltered
 	}
-	_, err := f.store.noteLostShard(ctx, segment, errStaleEntry)
+	_, err := f.store.Search.noteLostShard(ctx, segment, errStaleEntry)
 	return err
 }
