@@ -56,9 +56,9 @@ func (n *Node) blocksAMajority() bool {
 	if n.ticks < n.ledAt+slowTicks || n.commit >= n.ago(slowTicks).last {
 		return false
 	}
-	working := slices.DeleteFunc(n.active(), func(name string) bool { return name == n.cfg.Name || n.silence(name) >= vouchTicks })
-	reached := len(slices.DeleteFunc(slices.Clone(working), func(name string) bool { return !n.sees(name) }))
-	if !n.stalled() {
+	working := slices.DeleteFunc(n.active(), func(name string) bool { return name == n.cfg.Name || n.detector.silence(name) >= vouchTicks })
+	reached := len(slices.DeleteFunc(slices.Clone(working), func(name string) bool { return !n.detector.sees(name) }))
+	if !n.disk.stalled(n.ticks) {
 		reached++
 	}
 	return reached < n.membership.Quorum() && len(working) >= n.membership.Quorum()

@@ -53,10 +53,6 @@ func (n *Node) final() uint64 {
 	return n.applied
 }
 
-func (n *Node) alone(membership entry.Membership) bool {
-	return slices.Equal(membership.Voters(), []string{n.cfg.Name})
-}
-
 // readable is the last written entry that no write on its way replaces. The disk may already lack any later one.
 func (n *Node) readable() uint64 {
 	end := min(n.durable.Index, n.last.Index)
@@ -113,6 +109,7 @@ func (n *Node) refuse(p *peer, m Message) {
 	}
 	wasShutOut := p.conflicts && p.shutOut
 	*p = peer{name: p.name, conflicts: true, shutOut: n.hasReplaced(m), later: m.standing.last.History().Replaces(n.last.History())}
+	n.detector.forget(p.name)
 	if !wasShutOut || !p.shutOut {
 		delete(n.recovery.answers, p.name)
 	}

@@ -121,7 +121,7 @@ func (n *Node) yield() {
 // Lost says that the connection from a peer has closed. If that was the
 // leader, it has most likely died, and there is no need to wait out its lease.
 func (n *Node) Lost(name string) {
-	n.peer(name).liveness.closed = true
+	n.detector.noteClosed(name)
 	if n.role == raft.StateFollower && n.leader == entry.RaftID(name) {
 		_ = n.raft.ForgetLeader() // never fails
 		n.peer(name).silentAt = 0
@@ -163,7 +163,7 @@ func (n *Node) votingDelay() int { return 3*n.roundTripTicks + 4*n.election.writ
 
 // hangs reports whether this replica's vote would come too late for any election. Its pre-vote would only let a candidate waste a term.
 func (n *Node) hangs() bool {
-	return n.stalled() && n.ticks-n.disk.movedAt > int(longestWrite/TickEvery)
+	return n.disk.stalled(n.ticks) && n.ticks-n.disk.movedAt > int(longestWrite/TickEvery)
 }
 
 // noteTerm gives an election that has just begun the time to finish.

@@ -119,6 +119,15 @@ func (n *Node) checkSurvivors(with []string, best entry.Position) error {
 	return nil
 }
 
+// hasKnownMembers reports whether the canvassed log that ends at best has the known view's members. A force may go on from that log
+// though it lacks later suspensions, as a suspended voter's does.
+func (n *Node) hasKnownMembers(best entry.Position) bool {
+	logs := append(slices.Collect(maps.Values(n.canvassed())), standing{last: n.last, members: n.membership.Digest()})
+	return slices.ContainsFunc(logs, func(a standing) bool {
+		return a.last == best && a.members == n.known.Digest() && !n.known.History.Replaces(best.History())
+	})
+}
+
 func (n *Node) goOn(term uint64, best entry.Position) {
 	n.cfg.Logger.Warn("recovery forced by an operator", "without", n.Waiting())
 	n.settle(term, best)

@@ -40,7 +40,7 @@ func (n *Node) promote() {
 	if n.ticks%quorumTicks != 0 {
 		return
 	}
-	if len(n.membership.Suspended()) > 0 && !n.quorumKeepsUp() {
+	if len(n.membership.Suspended()) > 0 && !n.suspender.quorumKeepsUp() {
 		return // The change would not commit, and would make the next start wait for the suspended voters.
 	}
 	for _, replica := range n.membership.Replicas {
@@ -56,7 +56,7 @@ func (n *Node) promote() {
 // Its vote would raise the quorum meanwhile, so that its own death would stop the ledger.
 func (n *Node) waitsForRemoval(learner string) bool {
 	voters := n.membership.Voters()
-	gone := func(name string) bool { return n.suspended(name) || n.isGone(name) }
+	gone := func(name string) bool { return n.suspended(name) || n.detector.isGone(name) }
 	return n.peer(learner).spare && len(voters)%2 == 1 && slices.ContainsFunc(voters, gone)
 }
 
@@ -71,6 +71,15 @@ func (n *Node) keepsUp(name string, ticks int) (ok bool) {
 		}
 	})
 	return ok
+}
+
+func (n *Node) matchOf(name string) (match uint64) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == entry.RaftID(name) {
+			match = p.Match
+		}
+	})
+	return match
 }
 
 // commitKnownMembership applies a membership that a peer has applied. Without it, a learner

@@ -142,16 +142,13 @@ type Node struct {
 	ledFrom uint64 // the index of its first entry as leader
 	ledAt   int    // the tick at which it became the leader
 
-	membership      entry.Membership   // as of the entries handed out to apply
-	known           entry.View         // the newest heard of
-	saved           entry.View         // as last handed out to write
-	membershipIndex uint64             // of the last entry that proposed one
-	pending         []entry.Membership // that the rest of the log makes, in order
-	trial           entry.Position     // the end of this leader's log when it found a voter gone, until it suspends it
-	peers           map[uint64]*peer
-	generations     entry.Generations
-	mustKnow        entry.Generations // see requireGenerations
-	outbidAt        int               // the first tick at which it may take a later generation again
+	members
+	known       entry.View // the newest heard of
+	saved       entry.View // as last handed out to write
+	peers       map[uint64]*peer
+	generations entry.Generations
+	mustKnow    entry.Generations // see requireGenerations
+	outbidAt    int               // the first tick at which it may take a later generation again
 
 	ticks      int
 	applied    uint64
@@ -164,6 +161,8 @@ type Node struct {
 	progress   noting
 	recovery   recovery
 	election   election
+	detector   detector
+	suspender  suspender
 
 	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
 	doubted, commandTerm uint64
@@ -192,9 +191,15 @@ type Node struct {
 func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
-		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
+		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, peers: map[uint64]*peer{},
 		known: cfg.Remembered, saved: cfg.Remembered,
 	}
+	n.members = members{self: cfg.Name, state: &n.state, membership: cfg.Membership}
+	n.detector = detector{
+		self: cfg.Name, now: &n.ticks, patience: silenceTicks >> cfg.hasten, peers: map[string]liveness{},
+		leeway: func(name string) int { return n.roundTripTicks + n.peer(name).graceTicks },
+	}
+	n.suspender = suspender{members: &n.members, detector: &n.detector, followers: n}
 	n.heard = map[string]hearing{}
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}

@@ -135,8 +135,8 @@ func (n *Node) Waiting() []string {
 			}
 		}
 	}
-	if n.recovery.settled && n.recovery.nonce == 0 {
-		return n.irreplaceable()
+	if n.recovery.settled && n.recovery.nonce == 0 && n.leader == raft.None {
+		return n.suspender.irreplaceable()
 	}
 	return n.awaited(standing.counts)
 }
@@ -281,4 +281,23 @@ func (n *Node) stepAsLeader(m *raftpb.Message) {
 	m.From, m.Term = new(uint64(phantom)), new(max(n.state.Term, n.recovery.spent, 1))
 	n.step(m)
 	_ = n.raft.ForgetLeader() // never fails
+}
+
+// excused names the voters that the open round need not hear. That is rule 3 of suspension.go.
+func (n *Node) excused() []string {
+	outruns := func(a standing) bool { return a.widening > n.known.Version || n.forcedSince(a.term) }
+	if outruns(standing{widening: n.widening(), term: n.state.Term}) {
+		return nil
+	}
+	for _, a := range n.recovery.answers {
+		if outruns(a) {
+			return nil
+		}
+	}
+	return n.known.Suspended()
+}
+
+// askedTooEarly reports whether the open round's answers may be from before a suspension was committed.
+func (n *Node) askedTooEarly() bool {
+	return len(n.known.Suspended()) > 0 && !n.known.Same(n.recovery.view)
 }

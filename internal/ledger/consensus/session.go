@@ -42,7 +42,10 @@ type peer struct {
 	pace       pace
 	route      route
 	stream     *stream // or nil
-	liveness   liveness
+	// followedAt is the tick at which it last answered a heartbeat of this replica's.
+	followedAt int
+	// holds is the last entry that it has acknowledged to this replica as a suspended leader.
+	holds entry.Position
 }
 
 func (n *Node) peer(name string) *peer {
@@ -85,7 +88,10 @@ func (n *Node) Receive(from string, m Message) {
 		n.meet(p, m)
 		p.got, p.whole, p.conflicts = m.token, !m.standing.lost() && !m.standing.damaged, false
 		p.spare = m.standing.spare
-		n.noteWork(p, m)
+		n.detector.noteAnswer(p.name, m.standing)
+		if !n.suspended(p.name) {
+			n.detector.noteVouched(m.view, m.standing.sees)
+		}
 		n.hearStanding(p, m)
 		n.hearCanvass(p, m)
 		n.hearRecount(p, m)
@@ -209,7 +215,7 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 		}
 		n.notePace(p)
 	case raftpb.MsgHeartbeatResp:
-		p.liveness.followedAt = n.ticks
+		p.followedAt = n.ticks
 		n.step(m.raft)
 		n.notePace(p)
 	case raftpb.MsgPreVoteResp:
@@ -282,9 +288,9 @@ func (n *Node) tell(p *peer, m Message) {
 	m.standing.follows = m.kind == kindAnswer && n.leader != raft.None
 	if m.kind == kindAnswer {
 		m.standing.foundingRuns = n.foundingRuns
-		m.standing.widening, m.standing.sees = n.widening(), n.seen()
+		m.standing.widening, m.standing.sees = n.widening(), n.detector.seen(n.known)
 		m.standing.members = n.membership.Digest()
-		m.standing.stalled = n.stalled()
+		m.standing.stalled = n.disk.stalled(n.ticks)
 		m.standing.spare = n.cfg.Spare != nil && n.cfg.Spare()
 	}
 	n.send(p, m)

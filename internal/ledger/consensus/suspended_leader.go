@@ -20,13 +20,13 @@ func (n *Node) mustNotCommit(m *raftpb.Message) bool {
 
 func (n *Node) noteHolder(m *raftpb.Message) {
 	if p := n.member(m.GetFrom()); p != nil {
-		p.liveness.holds = later(p.liveness.holds, entry.Position{Term: m.GetTerm(), Index: m.GetIndex()})
+		p.holds = later(p.holds, entry.Position{Term: m.GetTerm(), Index: m.GetIndex()})
 	}
 }
 
 // tickSuspendedLeader resigns once an active voter could commit at once, or when too few follow.
 func (n *Node) tickSuspendedLeader() {
-	heirs := slices.DeleteFunc(n.succession(), func(name string) bool { return n.peer(name).liveness.holds != n.last })
+	heirs := slices.DeleteFunc(n.succession(), func(name string) bool { return n.peer(name).holds != n.last })
 	switch {
 	case n.makesQuorum(len(heirs)):
 		n.callToLead(heirs[0])
@@ -45,7 +45,7 @@ func (n *Node) callToLead(heir string) {
 // They may be too far behind to commit, and a new term would make them fetch their snapshots again.
 func (n *Node) followedByQuorum() bool {
 	absent := func(name string) bool {
-		return n.ticks-max(n.ledAt, n.peer(name).liveness.followedAt) > 2*quorumTicks+n.votingDelay()
+		return n.ticks-max(n.ledAt, n.peer(name).followedAt) > 2*quorumTicks+n.votingDelay()
 	}
 	return n.makesQuorum(len(slices.DeleteFunc(n.active(), absent)))
 }

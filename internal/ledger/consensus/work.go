@@ -155,11 +155,8 @@ func (n *Node) push(w Write) {
 
 func (n *Node) noteAppended(entries []*raftpb.Entry) {
 	for _, e := range entries {
-		n.notePending(e)
-		n.membershipIndex = min(n.membershipIndex, e.GetIndex()-1) // The entry may replace a change of members.
-		if n.last = (entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}); e.GetType() == raftpb.EntryConfChange {
-			n.membershipIndex = e.GetIndex()
-		}
+		n.noteEntry(e)
+		n.last = entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 	}
 }
 
@@ -197,8 +194,7 @@ func (n *Node) apply(m *raftpb.Message) {
 		if next.Version != n.membership.Version {
 			n.adoptMembership(next)
 		}
-		n.membership = next
-		n.dropApplied()
+		n.noteMembership(next)
 		n.noteApplied(e.GetTerm())
 		n.noteCommand(e)
 		n.progress.applied = later(n.progress.applied, entry.Position{Term: e.GetTerm(), Index: e.GetIndex()})
