@@ -24,18 +24,6 @@ type fingerprint struct {
 
 const fingerprintBytes = 64
 
-func (n *Node) fingerprint(index uint64) fingerprint {
-	term, err := n.cfg.Log.Term(index)
-	if index == 0 || err != nil {
-		return fingerprint{}
-	}
-	f := fingerprint{Position: entry.Position{Term: term, Index: index}}
-	if entries, err := n.cfg.Log.Entries(index, index+1, 0); err == nil {
-		f.sum = fingerprintOf(entries[0]).sum
-	}
-	return f
-}
-
 func fingerprintOf(e *raftpb.Entry) fingerprint {
 	data := e.GetData()
 	return fingerprint{entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}, uint64(crc32.ChecksumIEEE(data[:min(len(data), fingerprintBytes)])) + 1}
@@ -53,24 +41,6 @@ func (n *Node) final() uint64 {
 	return n.applied
 }
 
-// readable is the last written entry that no write on its way replaces. The disk may already lack any later one.
-func (n *Node) readable() uint64 {
-	end := min(n.durable.Index, n.last.Index)
-	for _, cut := range n.unwritten.cuts {
-		end = min(end, cut-1)
-	}
-	return end
-}
-
-// holds reports whether the written log has the entry.
-func (n *Node) holds(at entry.Position) bool {
-	if at.Index > n.readable() {
-		return false
-	}
-	term, err := n.cfg.Log.Term(at.Index)
-	return err == nil && term == at.Term
-}
-
 // excludes reports whether this log can never come to hold an entry that a peer has committed, which knows of the given history.
 // Of two logs that conflict, at least the longer or the later can tell.
 func (n *Node) excludes(theirs fingerprint, known entry.History) bool {
@@ -85,14 +55,6 @@ func (n *Node) excludes(theirs fingerprint, known entry.History) bool {
 			theirs.History().Replaces(n.fingerprint(n.final()).History())
 	}
 	return n.fingerprint(theirs.Index).differs(theirs)
-}
-
-// sumOf returns the sum in an entry's fingerprint, or 0 if the log lacks that entry.
-func (n *Node) sumOf(at entry.Position) uint64 {
-	if f := n.fingerprint(min(at.Index, n.readable())); f.Position == at {
-		return f.sum
-	}
-	return 0
 }
 
 // usedTermTwice reports whether this log has another entry under the term and index of a peer's last. Raft would take the
@@ -148,20 +110,7 @@ func (n *Node) outvoted() bool {
 	case len(agreeing) < n.known.Quorum() || slices.ContainsFunc(conflicting, func(name string) bool { return n.peer(name).later }):
 		return true
 	}
-	return n.disputed() && (n.outdated() || !n.heardMajority())
-}
-
-// heardMajority reports whether this replica is a voter, and makes a majority with those that have answered the round.
-// One that knows that it has lost entries does not count: it must catch up before it votes.
-func (n *Node) heardMajority() bool {
-	heard := slices.DeleteFunc(n.known.Voters(), func(name string) bool {
-		if name == n.cfg.Name {
-			return n.standing().lost()
-		}
-		a, answered := n.recovery.answers[name]
-		return !answered || a.damaged || a.lost()
-	})
-	return slices.Contains(heard, n.cfg.Name) && len(heard) >= n.known.Quorum()
+	return n.disputed() && (n.outdated() || !n.survey(n.recovery.answers).heardMajority())
 }
 
 // disputed reports whether this log has a conflict that no force or restore explains.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,9 +10,20 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
+// A suspicion is what a run knows of rollbacks that no replica could notice.
+//
 // If a majority of the voters start at once, their whole machines may have been put back, and no replica can tell.
 // A verdict that they have lost must not be given again, though a replica that kept running still counts its epoch.
 // So the first of them to recover notes the term, and each passes that on. A later leader hears of it in its recount.
+// The doubted term never falls, and is settled only by applying a command of a later one.
+type suspicion struct {
+	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
+	doubted, commandTerm uint64
+	// reopened says that the run started with all that an intact run of this process had acknowledged.
+	reopened bool
+	// foundingRuns are those of the voters when this run founded the cluster, or when a peer says that it was founded.
+	foundingRuns []uint64
+}
 
 // Earlier is what a run that had an intact log leaves to the next in its process. That process was not put back,
 // so a log that still has all of it is intact too.
@@ -25,23 +37,23 @@ func (n *Node) End(noted Progress) *Earlier {
 	if !n.intact() {
 		return nil
 	}
-	return &Earlier{acknowledged: later(noted.acknowledged, n.durable), doubted: n.doubt()}
+	return &Earlier{acknowledged: later(noted.acknowledged, n.durable), doubted: n.suspicion.doubt()}
 }
 
 func (n *Node) reopen(from *Earlier) {
 	if from != nil && n.gap == nil && !n.emptied && n.last.History() == from.acknowledged.History() && !n.last.Behind(from.acknowledged) {
-		n.reopened, n.doubted = true, from.doubted
+		n.suspicion.reopened, n.suspicion.doubted = true, from.doubted
 	}
 }
 
-func (n *Node) intact() bool { return n.reopened || n.caughtUp() }
+func (n *Node) intact() bool { return n.suspicion.reopened || n.caughtUp() }
 
-// doubtLog is called as a round closes on the answers of all voters, who know of no later term than the given one.
-// It reports whether a majority were recovering.
-func (n *Node) doubtLog(term uint64) bool {
-	most := n.starting() >= n.known.Quorum()
+// weigh is called as a round closes on the answers of all voters, who know of no later term than the given one.
+// It is given their runs, and reports whether a majority were recovering.
+func (d *suspicion) weigh(s *survey, runs []uint64, cluster, term uint64) bool {
+	most := d.starting(s, runs, cluster) >= s.known.Quorum()
 	if most {
-		n.doubted = max(n.doubted, term)
+		d.doubted = max(d.doubted, term)
 	}
 	return most
 }
@@ -55,12 +67,12 @@ const lastLeap = 3 << 20
 // termAfterDoubt returns the term to spend when most voters may have been put back. They may have used the next terms
 // before, and those disks can return. So the first round of a run leaps past such elections, by an amount that differs
 // between two starts on one copy. If they meet in one term even so, usedTermTwice keeps them apart.
-func (n *Node) termAfterDoubt(term uint64, led bool) uint64 {
-	_, best := n.tally(n.logHolders())
+func (s *survey) termAfterDoubt(term uint64, led bool, started time.Time) uint64 {
+	_, best := s.tally(logHolders(s.known))
 	leapt := term >= best.Term+leastLeap // as another voter's answer shows
 	switch {
-	case !n.recovery.settled && !leapt && !n.alone(n.known.Membership) && entry.Elections(term) < lastLeap:
-		return term + leastLeap + uint64(n.cfg.Started.Unix())%(mostLeap-leastLeap)
+	case !s.own.settled && !leapt && !s.alone() && entry.Elections(term) < lastLeap:
+		return term + leastLeap + uint64(started.Unix())%(mostLeap-leastLeap)
 	case led:
 		return term + 1 // so that the leader is elected again, and hears of the doubt
 	}
@@ -68,27 +80,25 @@ func (n *Node) termAfterDoubt(term uint64, led bool) uint64 {
 }
 
 // starting counts the voters whose logs, by the round's answers, may be old copies.
-func (n *Node) starting() (count int) {
-	if n.clusterOfRuns() == n.state.Cluster { // Every voter has run without a break since before the first entry.
+func (d *suspicion) starting(s *survey, runs []uint64, cluster uint64) (count int) {
+	if clusterOf(runs) == cluster { // Every voter has run without a break since before the first entry.
 		return 0
 	}
-	runs, excused := n.votersRuns(), n.excused()
-	for i, name := range n.known.Voters() {
+	excused := s.excused()
+	for i, name := range s.known.Voters() {
 		if slices.Contains(excused, name) {
 			continue
 		}
-		sinceFounding := clusterOf(n.foundingRuns) == n.state.Cluster && slices.Contains(n.foundingRuns, runs[i])
-		if !sinceFounding && !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
+		sinceFounding := clusterOf(d.foundingRuns) == cluster && slices.Contains(d.foundingRuns, runs[i])
+		if !sinceFounding && !s.answers[name].intact && (name != s.self || !d.reopened) {
 			count++
 		}
 	}
 	return count
 }
 
-// clusterOfRuns returns the id of a cluster that the voters' current runs found. All must have answered the open round.
-// Runs are random and live only in memory, so no restart on any disk can give the same id again.
-func (n *Node) clusterOfRuns() uint64 { return clusterOf(n.votersRuns()) }
-
+// clusterOf returns the id of a cluster that the voters' runs found. Runs are random and live only in memory, so no restart
+// on any disk can give the same id again.
 func clusterOf(runs []uint64) (sum uint64) {
 	for _, run := range runs {
 		sum += run
@@ -96,6 +106,7 @@ func clusterOf(runs []uint64) (sum uint64) {
 	return sum | 1
 }
 
+// votersRuns needs all of them to have answered the open round.
 func (n *Node) votersRuns() (runs []uint64) {
 	for _, name := range n.known.Voters() {
 		if name == n.cfg.Name {
@@ -108,37 +119,37 @@ func (n *Node) votersRuns() (runs []uint64) {
 }
 
 // hearFoundingRuns takes a peer's, which the cluster's id vouches for.
-func (n *Node) hearFoundingRuns(runs []uint64) {
-	if len(runs) > 0 && clusterOf(runs) == n.state.Cluster {
-		n.foundingRuns = runs
+func (d *suspicion) hearFoundingRuns(runs []uint64, cluster uint64) {
+	if len(runs) > 0 && clusterOf(runs) == cluster {
+		d.foundingRuns = runs
 	}
 }
 
 // hearDoubt takes a peer's. Only the leader of a later term can settle it, so a campaign or a lead in any other ends.
 func (n *Node) hearDoubt(term uint64) {
 	if entry.HistoryOf(term) == entry.HistoryOf(n.state.Term) { // A new history begins an epoch anyway.
-		n.doubted = max(n.doubted, term)
+		n.suspicion.doubted = max(n.suspicion.doubted, term)
 	}
-	if n.doubt() >= n.state.Term && (n.role == raft.StateLeader || n.role == raft.StateCandidate) {
-		n.raiseTerm(n.doubted + 1)
+	if n.suspicion.doubt() >= n.state.Term && (n.role == raft.StateLeader || n.role == raft.StateCandidate) {
+		n.raiseTerm(n.suspicion.doubted + 1)
 		n.drain()
 		n.campaignSoon()
 	}
 }
 
 // doubt returns the last term that may have lost entries, or 0 once a command of a later term has been applied.
-func (n *Node) doubt() uint64 {
-	if n.commandTerm > n.doubted {
+func (d *suspicion) doubt() uint64 {
+	if d.commandTerm > d.doubted {
 		return 0
 	}
-	return n.doubted
+	return d.doubted
 }
 
-func (n *Node) noteCommand(e *raftpb.Entry) {
+func (d *suspicion) noteCommand(e *raftpb.Entry) {
 	if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
-		n.commandTerm = e.GetTerm()
+		d.commandTerm = e.GetTerm()
 	}
 }
 
 // MayHaveLost reports whether a leader's first command must expire every open challenge.
-func (n *Node) MayHaveLost() bool { return n.doubt() != 0 }
+func (n *Node) MayHaveLost() bool { return n.suspicion.doubt() != 0 }

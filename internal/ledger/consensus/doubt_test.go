@@ -21,7 +21,7 @@ func TestAFoundersLateRoundDoesNotEndTheFirstEpoch(t *testing.T) {
 	leader := s.leader()
 	term := leader.term()
 	s.propose(leader)
-	require.True(t, s.until(20, func() bool { return leader.node.commandTerm == term }))
+	require.True(t, s.until(20, func() bool { return leader.node.suspicion.commandTerm == term }))
 	require.False(t, late.recovery.settled)
 
 	s.packets = nil
@@ -42,7 +42,7 @@ func TestRandomFoundingsAreNotDoubted(t *testing.T) {
 		require.True(t, s.serves(3000), "seed %d", seed)
 		require.NoError(t, s.violation, "seed %d", seed)
 		for _, m := range s.machines {
-			require.Zero(t, m.node.doubted, "seed %d", seed)
+			require.Zero(t, m.node.suspicion.doubted, "seed %d", seed)
 		}
 	}
 }
@@ -84,7 +84,7 @@ func TestARestartDuringTheFoundingKeepsTheFirstNumbers(t *testing.T) {
 	require.True(t, s.until(200, func() bool { return s.leader() != nil }))
 	leader := s.leader()
 	s.propose(leader)
-	require.True(t, s.until(20, func() bool { return leader.node.commandTerm == leader.term() }))
+	require.True(t, s.until(20, func() bool { return leader.node.suspicion.commandTerm == leader.term() }))
 	s.crash(b)
 	s.start(b)
 	s.run(100)
@@ -107,7 +107,7 @@ func TestRandomRestartsOfAllButOneVoterExpireOpenChallenges(t *testing.T) {
 			s.start(m)
 		}
 		require.True(t, s.returns(300), "seed %d", seed)
-		require.NotZero(t, s.leader().node.doubted, "seed %d", seed)
+		require.NotZero(t, s.leader().node.suspicion.doubted, "seed %d", seed)
 		require.NoError(t, s.violation, "seed %d", seed)
 	}
 }

@@ -47,7 +47,7 @@ var (
 // not answered, and without what it cannot read of its own log. What only they hold is lost, so it begins a new history.
 func (n *Node) Force(order entry.ForceOrder, now time.Time) (reply entry.ForceReply, err error) {
 	answers := n.canvassed()
-	term, best := n.tallyOf(answers, n.known.Voters())
+	term, best := n.survey(answers).highest(n.known.Voters())
 	if name, led := n.ledAmong(answers); name != "" {
 		if order.History != 0 && led == order.History {
 			return entry.ForceReply{Led: true}, nil
@@ -93,7 +93,7 @@ func (n *Node) ledAmong(answers map[string]standing) (string, entry.History) {
 
 // stuck reports whether the replica needs a force to reach the given history.
 func (n *Node) stuck(history entry.History) bool {
-	inEarlierForce := n.forcedSince(n.state.Term) && entry.HistoryOf(n.state.Term) != history
+	inEarlierForce := forcedSince(n.known, n.state.Term) && entry.HistoryOf(n.state.Term) != history
 	return !n.recovery.diverged && !n.installing && (len(n.Waiting()) > 0 || n.gap != nil || inEarlierForce)
 }
 
@@ -103,8 +103,9 @@ func (n *Node) checkSurvivors(with []string, best entry.Position) error {
 	present := slices.DeleteFunc(n.known.Voters(), func(name string) bool {
 		return !slices.Contains(with, name) || slices.Contains(quiet, name)
 	})
+	silent := n.recovery.silent(n.survey(n.recovery.answers))
 	// The operator was told only of the replicas that this one is waiting for.
-	unannounced := slices.DeleteFunc(quiet, func(name string) bool { return slices.Contains(n.silent(), name) })
+	unannounced := slices.DeleteFunc(quiet, func(name string) bool { return slices.Contains(silent, name) })
 	switch {
 	case n.known.Version == 0:
 		return errNoData

@@ -71,7 +71,7 @@ func (n *Node) hearCopy(p *peer, m Message) {
 		return
 	}
 	g.lacking[p.name] = !s.damaged && !s.lost()
-	othersWhole := !slices.ContainsFunc(n.logHolders(), func(name string) bool { return name != n.cfg.Name && !g.lacking[name] })
+	othersWhole := !slices.ContainsFunc(logHolders(n.known), func(name string) bool { return name != n.cfg.Name && !g.lacking[name] })
 	// A majority that has lost nothing has a copy of every committed entry among it.
 	whole := slices.DeleteFunc(n.known.Voters(), func(name string) bool { return !g.lacking[name] })
 	if s.leader && s.term >= n.state.Term || (othersWhole || len(whole) >= n.known.Quorum()) && !n.alone(n.known.Membership) {

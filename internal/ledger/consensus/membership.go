@@ -113,13 +113,15 @@ func (n *Node) dropGivenUpView() {
 	}
 }
 
-// forcedSince reports whether the term is of a force that came after the known view, and may have lost it.
-func (n *Node) forcedSince(term uint64) bool { return entry.HistoryOf(term).Replaces(n.known.History) }
+// forcedSince reports whether the term is of a force that came after a view, and may have lost it.
+func forcedSince(view entry.View, term uint64) bool {
+	return entry.HistoryOf(term).Replaces(view.History)
+}
 
 // outdated reports whether the log lacks what the known view shows to be committed. Such a
 // replica must not lead, even if by its own membership it needs no other's vote.
 func (n *Node) outdated() bool {
-	if n.forcedSince(n.state.Term) || n.cfg.skipRecovery {
+	if forcedSince(n.known, n.state.Term) || n.cfg.skipRecovery {
 		return false
 	}
 	return n.known.History.Replaces(n.last.History()) || n.known.Version > n.membership.Version && !n.holds(n.known.At)

@@ -124,76 +124,79 @@ type Config struct {
 	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations bool
 }
 
-// A Node is one run of one replica.
+// A Node is one run of one replica. It drives the Raft library, and decides which messages that may see and send.
+//
+// Raft hears nothing until recovery has settled, and nothing from a peer's earlier run. Every call ends by draining Raft, so
+// nothing that it composed for one run of a peer is sent to the next.
+//
+// It has no lock: its caller makes one call at a time, and that covers its parts. No part holds the node. The suspender is given
+// two of its methods, and some read its term or its ticks.
 type Node struct {
-	cfg  Config
-	id   uint64
-	run  uint64
-	raft *raft.RawNode
-	out  Output
+	cfg   Config
+	id    uint64
+	run   uint64
+	raft  *raft.RawNode
+	out   Output
+	ticks int
 
-	state   State
-	written State // as last handed out to write
-	commit  uint64
-	last    entry.Position // the end of the log, written or not
-	durable entry.Position // the end of the written log
-	role    raft.StateType
-	leader  uint64
-	ledFrom uint64 // the index of its first entry as leader
-	ledAt   int    // the tick at which it became the leader
-
+	// Its own log, and the members by that log.
+	raftLog
 	members
+	appliedAt int // the last tick at which nothing committed was left waiting, or some was applied
+	disk      diskWork
+	progress  noting
+	gap       *gap
+	emptied   bool // it started without its log, and has yet to catch up
+	// installing says that the run is over but for its writes.
+	installing bool
+	// comparedUpTo is set while Raft takes an append that repeats committed entries.
+	comparedUpTo *uint64
+
+	// Its place in Raft.
+	state    State
+	written  State // as last handed out to write
+	role     raft.StateType
+	leader   uint64
+	ledFrom  uint64 // the index of its first entry as leader
+	ledAt    int    // the tick at which it became the leader
+	election election
+
+	// The others.
 	known       entry.View // the newest heard of
 	saved       entry.View // as last handed out to write
 	peers       map[uint64]*peer
 	generations entry.Generations
 	mustKnow    entry.Generations // see requireGenerations
 	outbidAt    int               // the first tick at which it may take a later generation again
+	detector    detector
+	suspender   suspender
 
-	ticks      int
-	applied    uint64
-	appliedAt  int  // the last tick at which nothing committed was left waiting, or some was applied
-	emptied    bool // it started without its log, and has yet to catch up
-	reopened   bool // it started with all that an intact run of this process had acknowledged
-	installing bool // the run is over but for its writes
-	gap        *gap
-	disk       diskWork
-	progress   noting
-	recovery   recovery
-	election   election
-	detector   detector
-	suspender  suspender
+	// Recovery, and an operator's force.
+	recovery  recovery
+	suspicion suspicion
+	canvass   canvass
+	forcing   forcing
+	heard     map[string]hearing // by coordinator
+	marked    entry.Position     // the last entry that a client has said is committed
 
-	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
-	doubted, commandTerm uint64
-
-	// foundingRuns are those of the voters when this run founded the cluster, or when a peer says that it was founded.
-	foundingRuns []uint64
-
-	canvass canvass
-	forcing forcing
-	heard   map[string]hearing // by coordinator
-	marked  entry.Position     // the last entry that a client has said is committed
-
+	// Replication.
 	roundTripTicks int
 	heirs          []string
 	distances      placement.Distances
 
-	unwritten unwritten
-	growth    growth
-	source    source
-	chain     chain
-	// comparedUpTo is set while Raft takes an append that repeats committed entries.
-	comparedUpTo *uint64
+	growth growth
+	source source
+	chain  chain
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.
 func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
-		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, peers: map[uint64]*peer{},
+		state: cfg.State, written: cfg.State, peers: map[uint64]*peer{},
 		known: cfg.Remembered, saved: cfg.Remembered,
 	}
+	n.raftLog = raftLog{stored: cfg.Log, commit: cfg.Applied, applied: cfg.Applied}
 	n.members = members{self: cfg.Name, state: &n.state, membership: cfg.Membership}
 	n.detector = detector{
 		self: cfg.Name, now: &n.ticks, patience: silenceTicks >> cfg.hasten, peers: map[string]liveness{},

@@ -2,8 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
@@ -74,10 +72,10 @@ type noting struct {
 	term uint64
 }
 
-// atLeast returns a term, or the earlier run's if that is a later one of the same history.
-func (p *noting) atLeast(term uint64) uint64 {
-	if entry.HistoryOf(p.term) == entry.HistoryOf(term) {
-		return max(term, p.term)
+// termAtLeast returns a term, or an earlier run's if that is a later one of the same history.
+func termAtLeast(term, earlier uint64) uint64 {
+	if entry.HistoryOf(earlier) == entry.HistoryOf(term) {
+		return max(term, earlier)
 	}
 	return term
 }
@@ -143,7 +141,7 @@ func (n *Node) noteProgress(w *Write) {
 	// A log that is still empty shows that by itself. If the next start finds one, an operator has brought the folder back.
 	refilling := n.emptied && (n.last.Index > 0 || w.Install != nil || p.noted.emptied)
 	w.Progress = Progress{
-		acknowledged: later(end, p.owed), applied: p.applied, term: cmp.Or(p.atLeast(n.state.Term), p.term), led: p.led, owes: p.owed.Index > 0,
+		acknowledged: later(end, p.owed), applied: p.applied, term: cmp.Or(termAtLeast(n.state.Term, p.term), p.term), led: p.led, owes: p.owed.Index > 0,
 		emptied: refilling, history: n.known.History, generations: n.generations,
 	}
 	w.noted, p.due, p.last = w.Progress, false, n.last
@@ -158,36 +156,3 @@ func later(a, b entry.Position) entry.Position {
 
 // lost reports whether the replica knows that it has lost part of its log.
 func (a standing) lost() bool { return a.emptied || a.owed.Index > 0 }
-
-// entriesLost reports whether the answers show that an entry which no log has may have been committed.
-func (n *Node) entriesLost(term uint64, best entry.Position) bool {
-	answers := maps.Clone(n.recovery.answers)
-	answers[n.cfg.Name] = n.standing()
-	lacking := func(at entry.Position) bool { return best.Behind(at) && !entry.HistoryOf(term).Replaces(at.History()) }
-	var unknown int
-	var owed []entry.Position
-	for _, name := range n.known.Voters() {
-		switch a := answers[name]; {
-		case a.emptied: // Its note may be of a log that an operator has taken away.
-			unknown++
-		case a.owed.Index > 0 && lacking(a.applied):
-			return true
-		case lacking(a.owed):
-			owed = append(owed, a.owed)
-		}
-	}
-	if unknown >= n.known.Quorum() {
-		return !n.forcedSince(term)
-	}
-	return slices.ContainsFunc(owed, func(at entry.Position) bool {
-		holders := unknown
-		for _, other := range owed {
-			if !other.Behind(at) {
-				holders++
-			}
-		}
-		// Nobody applies an entry before its leader has written it, so a leader that has lost nothing speaks for its term.
-		return holders >= n.known.Quorum() &&
-			!slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(a standing) bool { return a.led == at.Term && !a.lost() })
-	})
-}

@@ -293,12 +293,12 @@ func TestADoubtOutlastsOpeningTheFoldersAgain(t *testing.T) {
 func TestALeaderWhoseOwnTermIsDoubtedIsElectedAgain(t *testing.T) {
 	s, m := serving(t, 3, Config{})
 	doubted := m[0].term()
-	m[1].node.doubted = doubted
+	m[1].node.suspicion.doubted = doubted
 	s.run(100)
 	require.Greater(t, s.leader().term(), doubted)
 	require.True(t, s.leader().node.MayHaveLost())
 	require.True(t, s.serves(200))
 	for _, each := range m {
-		require.Zero(t, each.node.doubt())
+		require.Zero(t, each.node.suspicion.doubt())
 	}
 }

@@ -31,7 +31,7 @@ func TestNoEntryIsReadWhileAWriteReplacesIt(t *testing.T) {
 	old, replacing := entry.Position{Term: 1, Index: 5}, entry.Position{Term: 2, Index: 3}
 	// The disk has taken the first of two writes, and the node has the receipt of neither.
 	log := strictDisk{&disk{entries: append(run(1, 1, 2), run(2, 3, 3)...)}, t}
-	n := &Node{cfg: Config{Log: log}, durable: old, last: entry.Position{Term: 2, Index: 6}}
+	n := &raftLog{stored: log, durable: old, last: entry.Position{Term: 2, Index: 6}}
 	n.unwritten.add(run(2, 3, 3), old.Index)
 	n.unwritten.add(run(2, 4, 6), replacing.Index)
 

@@ -245,7 +245,7 @@ func TestWhenAMajorityStopsAtOnceTheRestWaitForEveryVoter(t *testing.T) {
 		require.Len(t, m.node.Waiting(), replicas/2)
 		s.revive()
 		require.True(t, s.returns(200))
-		require.NotZero(t, s.leader().node.doubted, "open challenges expire")
+		require.NotZero(t, s.leader().node.suspicion.doubted, "open challenges expire")
 		require.NoError(t, s.violation)
 	}
 }

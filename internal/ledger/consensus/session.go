@@ -287,7 +287,7 @@ func (n *Node) tell(p *peer, m Message) {
 	m.view, m.standing = n.known, n.standing()
 	m.standing.follows = m.kind == kindAnswer && n.leader != raft.None
 	if m.kind == kindAnswer {
-		m.standing.foundingRuns = n.foundingRuns
+		m.standing.foundingRuns = n.suspicion.foundingRuns
 		m.standing.widening, m.standing.sees = n.widening(), n.detector.seen(n.known)
 		m.standing.members = n.membership.Digest()
 		m.standing.stalled = n.disk.stalled(n.ticks)
@@ -297,12 +297,19 @@ func (n *Node) tell(p *peer, m Message) {
 }
 
 func (n *Node) standing() standing {
+	s := n.plainStanding()
+	s.final = n.fingerprint(n.final())
+	s.durableSum = n.sumOf(n.durable)
+	return s
+}
+
+// plainStanding leaves out what takes a read of the log.
+func (n *Node) plainStanding() standing {
 	return standing{
-		term: n.state.Term, last: n.last, durable: n.durable, final: n.fingerprint(n.final()),
-		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
+		term: n.state.Term, last: n.last, durable: n.durable,
+		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.suspicion.doubt(),
 		leader: n.role == raft.StateLeader, settled: n.recovery.settled, intact: n.intact(),
 		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
-		durableSum: n.sumOf(n.durable),
 	}
 }
 

@@ -84,7 +84,7 @@ func (n *Node) Install(offer *Offer, snap Snapshot) bool {
 		return false // the logs conflict, as the next greeting shows
 	}
 	n.installing = true
-	n.push(Write{Install: &Install{Snapshot: snap, spent: r.spent, floor: r.floor, emptied: n.emptied, known: n.generations, doubted: n.doubt()}})
+	n.push(Write{Install: &Install{Snapshot: snap, spent: r.spent, floor: r.floor, emptied: n.emptied, known: n.generations, doubted: n.suspicion.doubt()}})
 	return true
 }
 
@@ -92,7 +92,7 @@ func (n *Node) Install(offer *Offer, snap Snapshot) bool {
 func (n *Node) resume(from *Install) {
 	if from != nil && from.Snapshot.Last() == n.last {
 		n.recovery.settled, n.recovery.spent, n.recovery.floor, n.emptied = true, from.spent, from.floor, from.emptied
-		n.generations, n.doubted = from.known, from.doubted
+		n.generations, n.suspicion.doubted = from.known, from.doubted
 		n.noteWhole()
 	}
 }

@@ -66,11 +66,11 @@ func TestARestartNeedNotHearASuspendedVoter(t *testing.T) {
 			s.forget(each, &disk{})
 			require.True(t, s.commits(resumesWithin), "%s", s)
 			require.True(t, s.until(200, func() bool { return !each.forgetful }))
-			require.Zero(t, each.node.doubted, "open challenges outlast the restart of a minority")
+			require.Zero(t, each.node.suspicion.doubted, "open challenges outlast the restart of a minority")
 		}
 		s.powerCut(m[:replicas-dead]...)
 		require.True(t, s.commits(resumesWithin), "%s", s)
-		require.NotZero(t, s.leader().node.doubted)
+		require.NotZero(t, s.leader().node.suspicion.doubted)
 		require.NoError(t, s.violation)
 	}
 }

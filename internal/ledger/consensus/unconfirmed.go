@@ -63,9 +63,6 @@ func (n *Node) markedIndex() uint64 {
 	return n.marked.Index
 }
 
-// Applying reports whether the entry at an index is committed, and has yet to be applied.
-func (n *Node) Applying(index uint64) bool { return n.applied < index && index <= n.commit }
-
 // HearCommitBeyond takes a client's word that the leader which made this log's last entry has committed a later one.
 func (n *Node) HearCommitBeyond(at entry.Position) {
 	if at.Term == n.last.Term && at.Index > n.last.Index && n.unconfirmedAt(n.last) {
@@ -76,18 +73,6 @@ func (n *Node) HearCommitBeyond(at entry.Position) {
 // verdictsInDoubt reports whether a force could set any verdict of this log aside.
 func (n *Node) verdictsInDoubt() bool {
 	return n.durable != n.last || n.mayHaveVerdicts(n.confirmed(), n.last.Index)
-}
-
-// mayHaveVerdicts looks at the written entries after one index and up to another.
-func (n *Node) mayHaveVerdicts(after, last uint64) bool {
-	for next := after + 1; next <= last; {
-		entries, err := n.cfg.Log.Entries(next, last+1, maxApplyBytes)
-		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, hasVerdicts) {
-			return true
-		}
-		next += uint64(len(entries))
-	}
-	return false
 }
 
 func hasVerdicts(e *raftpb.Entry) bool {
@@ -146,12 +131,6 @@ func (n *Node) couldCommit(at entry.Position) bool {
 func (n *Node) commitUpTo(index uint64) {
 	n.stepAsLeader(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Commit: &index})
 }
-
-// crossing reports whether an election in the term is for a later history than the log's.
-func (n *Node) crossing(term uint64) bool { return entry.HistoryOf(term).Replaces(n.last.History()) }
-
-// Last returns the end of the log.
-func (n *Node) Last() entry.Position { return n.last }
 
 // Confirmed returns the last index that a force would keep of this log.
 func (n *Node) Confirmed() uint64 { return n.confirmed() }

@@ -7,13 +7,13 @@ import "slices"
 // never run has no word to give. So no entry rests on Config.NeverRan being right.
 
 // unstarted names the learners that the open round need not hear.
-func (n *Node) unstarted() (names []string) {
+func (s *survey) unstarted() (names []string) {
 	// One that runs has this long to answer, whatever an old catalog says of it.
-	if n.cfg.NeverRan == nil || n.ticks < aloneTicks || len(n.known.Voters()) != 2 || !n.votersShowNoPromotion() {
+	if s.neverRan == nil || !s.listened || len(s.known.Voters()) != 2 || !s.votersShowNoPromotion() {
 		return nil
 	}
-	for _, replica := range n.known.Replicas {
-		if _, answered := n.recovery.answers[replica.Name]; replica.Learner && !answered && n.cfg.NeverRan(replica.Name) {
+	for _, replica := range s.known.Replicas {
+		if _, answered := s.answers[replica.Name]; replica.Learner && !answered && s.neverRan(replica.Name) {
 			names = append(names, replica.Name)
 		}
 	}
@@ -21,13 +21,12 @@ func (n *Node) unstarted() (names []string) {
 }
 
 // votersShowNoPromotion reports whether each voter's whole log ends with the members that are known.
-func (n *Node) votersShowNoPromotion() bool {
-	return !slices.ContainsFunc(n.known.Voters(), func(name string) bool {
-		a := n.recovery.answers[name] // With no answer, or one of release 0.7.0, it has no digest.
-		if name == n.cfg.Name {
-			a = n.standing()
-			a.members = n.membership.Digest()
+func (s *survey) votersShowNoPromotion() bool {
+	return !slices.ContainsFunc(s.known.Voters(), func(name string) bool {
+		a := s.answers[name] // With no answer, or one of release 0.7.0, it has no digest.
+		if name == s.self {
+			a = s.own
 		}
-		return a.members != n.known.Digest() || a.changing || a.damaged
+		return a.members != s.known.Digest() || a.changing || a.damaged
 	})
 }

@@ -31,35 +31,3 @@ func (u *unwritten) done(r Receipt) {
 		u.entries = slices.DeleteFunc(u.entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= r.last.Index })
 	}
 }
-
-// entries returns the log from lo to before hi, written or not, or nil if it cannot give them all.
-func (n *Node) entries(lo, hi uint64) (entries []*raftpb.Entry) {
-	if lo >= hi || hi > n.last.Index+1 {
-		return nil
-	}
-	firstUnwritten := n.last.Index + 1 - uint64(len(n.unwritten.entries))
-	for lo < min(hi, firstUnwritten) {
-		written, err := n.cfg.Log.Entries(lo, min(hi, firstUnwritten), maxApplyBytes)
-		if err != nil {
-			return nil
-		}
-		entries, lo = append(entries, written...), lo+uint64(len(written))
-	}
-	if lo < hi {
-		entries = append(entries, n.unwritten.entries[lo-firstUnwritten:hi-firstUnwritten]...)
-	}
-	return entries
-}
-
-// termOf returns the term of an entry, written or not, or false if the log cannot give it.
-func (n *Node) termOf(index uint64) (uint64, bool) {
-	firstUnwritten := n.last.Index + 1 - uint64(len(n.unwritten.entries))
-	switch {
-	case index > n.last.Index:
-		return 0, false
-	case index >= firstUnwritten:
-		return n.unwritten.entries[index-firstUnwritten].GetTerm(), true
-	}
-	term, err := n.cfg.Log.Term(index)
-	return term, err == nil
-}

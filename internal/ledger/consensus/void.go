@@ -30,39 +30,8 @@ func (n *Node) outlivedBy(term uint64) bool {
 }
 
 // inBareForce reports whether the replica has a force's term, and no other sign of its history.
-func (n *Node) inBareForce() bool { return n.forcedSince(n.state.Term) && !n.forcedSince(n.last.Term) }
-
-// forceIsVoid reports whether, by the round's answers, only starting replicas have a force's term, and a majority has stayed out of it.
-func (n *Node) forceIsVoid() bool {
-	answers := map[string]standing{n.cfg.Name: n.standing()}
-	maps.Copy(answers, n.recovery.answers)
-	for _, a := range answers {
-		if n.forcedSince(a.last.Term) || n.forcedSince(a.term) && a.settled {
-			return false
-		}
-	}
-	var stayed int
-	for _, name := range n.known.Voters() {
-		if a, answered := answers[name]; answered && !a.lost() && !n.forcedSince(a.term) {
-			stayed++
-		}
-	}
-	return stayed >= n.known.Quorum()
-}
-
-// unforcedTerm returns the highest term that the round's answers show, but for those of a void force.
-func (n *Node) unforcedTerm() (term uint64) {
-	take := func(a standing) {
-		term = max(term, a.last.Term)
-		if !n.forcedSince(a.term) {
-			term = max(term, a.term)
-		}
-	}
-	take(standing{term: n.state.Term, last: n.last})
-	for _, a := range n.recovery.answers {
-		take(a)
-	}
-	return n.progress.atLeast(term)
+func (n *Node) inBareForce() bool {
+	return forcedSince(n.known, n.state.Term) && !forcedSince(n.known, n.last.Term)
 }
 
 // withdrawTo replaces a void force's term. Raft cannot lower one, so the run ends once that is written.
@@ -70,4 +39,37 @@ func (n *Node) withdrawTo(term uint64) {
 	n.cfg.Logger.Warn("dropping a force that never finished: a majority of the replicas have gone on without it")
 	n.state.Term, n.state.Vote, n.installing = term, raft.None, true
 	n.push(Write{Receipt: Receipt{reopens: true}})
+}
+
+// forceIsVoid reports whether, by the round's answers, only starting replicas have a force's term, and a majority has stayed out of it.
+func (s *survey) forceIsVoid() bool {
+	answers := map[string]standing{s.self: s.own}
+	maps.Copy(answers, s.answers)
+	for _, a := range answers {
+		if forcedSince(s.known, a.last.Term) || forcedSince(s.known, a.term) && a.settled {
+			return false
+		}
+	}
+	var stayed int
+	for _, name := range s.known.Voters() {
+		if a, answered := answers[name]; answered && !a.lost() && !forcedSince(s.known, a.term) {
+			stayed++
+		}
+	}
+	return stayed >= s.known.Quorum()
+}
+
+// unforcedTerm returns the highest term that the round's answers show, but for those of a void force.
+func (s *survey) unforcedTerm() (term uint64) {
+	take := func(a standing) {
+		term = max(term, a.last.Term)
+		if !forcedSince(s.known, a.term) {
+			term = max(term, a.term)
+		}
+	}
+	take(standing{term: s.own.term, last: s.own.last})
+	for _, a := range s.answers {
+		take(a)
+	}
+	return termAtLeast(term, s.notedTerm)
 }

@@ -196,7 +196,7 @@ func (n *Node) apply(m *raftpb.Message) {
 		}
 		n.noteMembership(next)
 		n.noteApplied(e.GetTerm())
-		n.noteCommand(e)
+		n.suspicion.noteCommand(e)
 		n.progress.applied = later(n.progress.applied, entry.Position{Term: e.GetTerm(), Index: e.GetIndex()})
 	}
 	a := Apply{Entries: m.GetEntries(), Receipt: Receipt{responses: m.GetResponses()}}
