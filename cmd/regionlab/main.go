@@ -48,6 +48,7 @@ Exit codes:
 	root.AddCommand(
 		demoCommand(),
 		runCommand(),
+		gaugeCommand(),
 		splitCommand(),
 		partCommand(),
 		relay.Command(),

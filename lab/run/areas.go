@@ -11,9 +11,6 @@ import (
 	"regioncheck/lab/world"
 )
 
-// idleShare is what a verifier costs without exchanges, as a share of the mean of what exchanges cost.
-const idleShare = 0.35
-
 // plannedLoad is the share of its cores that a verifier is sized to use at the peak.
 const plannedLoad = 0.25
 
@@ -22,9 +19,37 @@ func (p *Plan) sizeVerifiers() error {
 	work, err := load.Work(p.Scenario, p.Verifiers)
 	for i, cores := range work {
 		node := slices.IndexFunc(p.Layout, func(n cluster.Node) bool { return n.Name == p.Verifiers[i].ID })
-		p.Layout[node].Cores = int(math.Ceil(cores * p.Scale / plannedLoad))
+		p.Work = append(p.Work, cores*p.Scale)
+		p.Layout[node].Cores = int(math.Ceil(p.Work[i] / plannedLoad))
 	}
 	return err
+}
+
+// verifierCores is about what a verifier uses of a virtual machine that it shares with dozens of others. Its first few
+// hundred exchanges a second each wake it, and later ones share its turns. journal/lab-lines.md has the fit.
+func verifierCores(work float64) float64 {
+	const idle, waking, wokenBy, serving = 0.03, 0.15, 0.075, 0.5
+	return idle + waking*(1-math.Exp(-work/wokenBy)) + serving*work
+}
+
+// stationLines is how many delay lines keep the exchanges of that much work on time.
+func stationLines(work float64) float64 { return 0.6 * work }
+
+// Need is what a host's verifiers are expected to take at the peak.
+type Need struct {
+	Verifiers int
+	// Cores are theirs, and Lines the cores that their station needs too.
+	Cores, Lines float64
+}
+
+// NeedOf returns a host's.
+func (p *Plan) NeedOf(host string) (need Need) {
+	for i, node := range p.Layout.Of(scenario.Verifier) {
+		if node.Host == host {
+			need = Need{need.Verifiers + 1, need.Cores + verifierCores(p.Work[i]), need.Lines + stationLines(p.Work[i])}
+		}
+	}
+	return need
 }
 
 // weighed is a verifier that has no host yet.
@@ -33,26 +58,18 @@ type weighed struct {
 	cost float64
 }
 
-// areas divides the verifiers that have no host into n areas of about equal work. A check's verifiers are then on two
+// areas divides the verifiers that have no host into n areas that need about as many cores. A check's verifiers are then on two
 // or three hosts, and not on five. It returns each one's area, by its id.
-func (p *Plan) areas(n int) (map[string]int, error) {
-	work, err := load.Work(p.Scenario, p.Verifiers)
-	if err != nil {
-		return nil, err
-	}
-	mean := 1e-4 // so that verifiers with no work are divided too
-	for _, cores := range work {
-		mean += cores / float64(len(work))
-	}
+func (p *Plan) areas(n int) map[string]int {
 	var rest []weighed
 	for i, node := range p.Layout.Of(scenario.Verifier) {
 		if node.Host == "" {
-			rest = append(rest, weighed{p.Verifiers[i], work[i] + idleShare*mean})
+			rest = append(rest, weighed{p.Verifiers[i], verifierCores(p.Work[i]) + stationLines(p.Work[i])})
 		}
 	}
 	of := map[string]int{}
 	divide(rest, 0, min(n, len(rest)), of)
-	return of, nil
+	return of
 }
 
 // divide gives the verifiers to n areas, numbered from first, by halving them across their longer side.

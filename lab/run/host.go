@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -114,17 +115,12 @@ func (h *host) open(runID string) (err error) {
 // the core that woke it, ahead of the line. Zero means one line that shares the machine.
 func (h *host) linkCPUs() int {
 	if h.hasStations() {
-		// Playing an exchange costs about as much as serving it, and the browsers of one busy verifier fill a line.
-		eighths := 3
-		if slices.ContainsFunc(h.Scenario.Load, func(s scenario.Stream) bool { return s.Transport == scenario.Browser }) {
-			eighths = 4 // the lines also make the handshakes
-		}
-		most := min((eighths*runtime.GOMAXPROCS(0)+2)/8, 2*len(h.ownVerifiers()))
+		most := runtime.GOMAXPROCS(0) / 2
 		if each := h.Scenario.VerifierCPUs; each > 0 {
 			const rest = 2 // for this process and the kernel's networking
 			most = max(most, runtime.GOMAXPROCS(0)-each*len(h.ownVerifiers())-rest)
 		}
-		return min(load.Lines(h.Scenario, h.Scale), most)
+		return min(int(math.Ceil(h.NeedOf(h.Name).Lines)), most)
 	}
 	most := runtime.GOMAXPROCS(0) * 5 / 8
 	if len(h.Hosts) == 1 || slices.ContainsFunc(h.Layout, func(n cluster.Node) bool { return n.Host == h.Name }) {

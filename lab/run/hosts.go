@@ -15,6 +15,8 @@ import (
 const (
 	// loadRole is the word in a list of hosts for one that plays provers.
 	loadRole = "load"
+	// spareRole is the word for one that plays only in the place of a slower one.
+	spareRole = "spare"
 	// PortLimit is above every port that a run listens on.
 	PortLimit = 16384
 )
@@ -26,8 +28,8 @@ var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 type listedHost struct {
 	name  string
 	roles []string
-	// verifiers are the ids or patterns that it asks for.
-	verifiers []string
+	// names are those of the verifiers that it asks for, or of the hosts that a spare may replace, or patterns.
+	names []string
 }
 
 // parseHosts reads lines of the form "HOST ROLE[,ROLE...] [VERIFIER...]". What follows a # is a comment.
@@ -35,7 +37,7 @@ func parseHosts(list string) ([]listedHost, error) {
 	if strings.ContainsRune(list, 0) {
 		return nil, errors.New("the list of hosts is not plain text: save it as UTF-8")
 	}
-	known := []string{loadRole, string(scenario.Coordinator), string(scenario.Replica), string(scenario.Verifier)}
+	known := []string{loadRole, string(scenario.Coordinator), string(scenario.Replica), string(scenario.Verifier), spareRole}
 	var hosts []listedHost
 	for n, line := range strings.Split(strings.TrimPrefix(list, "\ufeff"), "\n") {
 		line, _, _ = strings.Cut(line, "#")
@@ -48,13 +50,15 @@ func parseHosts(list string) ([]listedHost, error) {
 			if slices.Contains(known, word) {
 				h.roles = append(h.roles, word)
 			} else {
-				h.verifiers = append(h.verifiers, word)
+				h.names = append(h.names, word)
 			}
 		}
 		switch {
 		case !hostName.MatchString(h.name):
 			return nil, fmt.Errorf("line %d: %q is not a host's name or IPv4 address", n+1, h.name)
-		case len(h.roles) == 0 || len(h.verifiers) > 0 && !slices.Contains(h.roles, string(scenario.Verifier)):
+		case h.isSpare() && len(h.roles) > 1:
+			return nil, fmt.Errorf("line %d: a spare has the roles of the host that it replaces, and no others", n+1)
+		case len(h.roles) == 0 || len(h.names) > 0 && !h.isSpare() && !slices.Contains(h.roles, string(scenario.Verifier)):
 			return nil, fmt.Errorf("line %d: after the host come its roles, out of %s, and then any verifiers' ids", n+1, strings.Join(known, ", "))
 		case slices.ContainsFunc(hosts, func(other listedHost) bool { return other.name == h.name }):
 			return nil, fmt.Errorf("line %d: %s is listed twice", n+1, h.name)
@@ -67,6 +71,9 @@ func parseHosts(list string) ([]listedHost, error) {
 // Place spreads the plan's nodes over a list of hosts. Each host's ports start at firstPort, which is the board's.
 func (p *Plan) Place(list string, firstPort int) error {
 	hosts, err := parseHosts(list)
+	if err == nil {
+		hosts, err = p.useSpares(hosts)
+	}
 	if err != nil {
 		return err
 	}
@@ -117,7 +124,7 @@ func (p *Plan) givePorts(firstPort int) error {
 func (p *Plan) placeNamed(hosts []listedHost) error {
 	verifiers := p.Layout.Of(scenario.Verifier).Names()
 	for _, h := range hosts {
-		named, err := scenario.Match(verifiers, h.verifiers...)
+		named, err := scenario.Match(verifiers, h.names...)
 		if err != nil {
 			return fmt.Errorf("%s: %w", h.name, err)
 		}
@@ -133,14 +140,11 @@ func (p *Plan) placeNamed(hosts []listedHost) error {
 // placeRest deals a role's other nodes out to the hosts that take any.
 func (p *Plan) placeRest(hosts []listedHost, role scenario.Role) error {
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h listedHost) bool {
-		return !slices.Contains(h.roles, string(role)) || role == scenario.Verifier && len(h.verifiers) > 0
+		return !slices.Contains(h.roles, string(role)) || role == scenario.Verifier && len(h.names) > 0
 	})
 	var areas map[string]int
 	if role == scenario.Verifier && len(hosts) > 1 {
-		var err error
-		if areas, err = p.areas(len(hosts)); err != nil {
-			return err
-		}
+		areas = p.areas(len(hosts))
 	}
 	dealt := 0
 	for i, n := range p.Layout {

@@ -18,7 +18,7 @@ import (
 )
 
 // partVersion covers a part's file and the facts that parts post.
-const partVersion = 4
+const partVersion = 5
 
 // Part is all that one host needs for its share of a run. It holds secrets.
 type Part struct {

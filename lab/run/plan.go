@@ -26,6 +26,11 @@ type Plan struct {
 	Layout cluster.Layout `json:"layout"`
 	// Verifiers are those that run. Only the first host has the file that they may come from.
 	Verifiers []world.Verifier `json:"verifiers"`
+	// Work is load.Work for each of those, at this scale.
+	Work []float64 `json:"work"`
+	// Gauges, by host, decide which spares play. LeftOut says whom they replaced.
+	Gauges  map[string]Gauge `json:"-"`
+	LeftOut []string         `json:"left_out,omitzero"`
 	// RealZones says that the hosts really are as far apart as the zones, so the lab adds no delay between those.
 	RealZones bool `json:"real_zones,omitzero"`
 	// RealLinks has probes cross the links between hosts. Otherwise each verifier's own host plays the provers' end.
