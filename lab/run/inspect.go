@@ -64,7 +64,7 @@ func (l *leader) inspect(ctx context.Context, all account) (*inspection, error) 
 	if err != nil {
 		return nil, err
 	}
-	setting := report.Setting{Scenario: l.Scenario, Scale: l.Scale, Slow: l.Slow, Hosts: len(l.Hosts), Program: l.install.Version}
+	setting := report.Setting{Scenario: l.Scenario, Scale: l.Scale, Slow: l.Slow, Hosts: len(l.Hosts), LeftOut: l.LeftOut, Program: l.install.Version}
 	in := &inspection{
 		leader: l, checker: history.NewChecker(truth, &l.found), tally: report.NewTally(setting, all.Faults, l.acts),
 		keepLines: all.Checks <= maxFullAudit && l.Scenario.Chores == nil, lines: map[string]int{},

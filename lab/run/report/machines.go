@@ -46,4 +46,7 @@ func (r *Report) printMachines(row printer) {
 				roles, rank, len(all), m.Host, m.User, m.Kernel, m.Stolen, m.ForDisk, m.Idle, m.Own, m.MbitOut, m.MbitIn, m.DiskMB, m.DiskBusy)
 		}
 	}
+	for _, line := range r.LeftOut {
+		row("Left out before the run: %s", line)
+	}
 }

@@ -21,6 +21,8 @@ type Setting struct {
 	Slow     float64            `json:"slow"`
 	Hosts    int                `json:"hosts"`
 	Cores    int                `json:"cores"`
+	// LeftOut says which hosts gave way to spares, since they were slow before the run.
+	LeftOut []string `json:"left_out,omitzero"`
 	// Program is what regioncheck says of its version.
 	Program string `json:"program"`
 }
