@@ -1,14 +1,19 @@
 package link
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // ErrUnheard is the reply to an order that got none in time. It may have been carried out all the same.
 var ErrUnheard = errors.New("link: the order got no reply")
+
+// progress is the number of a frame in which a line says how many orders it has started.
+const progress = 0
 
 // Replied takes the one reply to an order. It must not block, and the result is valid only during the call.
 type Replied func(result []byte, err error)
@@ -19,8 +24,10 @@ type Channel struct {
 	reached []bool // by a verifier's index
 	out     *outbox
 
+	// Orders are numbered from 1. A line starts them in turn, and says how many it has started.
+	given, started atomic.Uint64
+
 	mu      sync.Mutex
-	given   uint64
 	waiting map[uint64]awaited
 	ended   error
 }
@@ -61,8 +68,7 @@ func (c *Channel) Give(o *Order, replied Replied) {
 func (c *Channel) send(body []byte, replied Replied) {
 	a := awaited{replied, Now()}
 	c.mu.Lock()
-	c.given++
-	number, ended := c.given, c.ended
+	number, ended := c.given.Add(1), c.ended
 	if ended == nil {
 		c.waiting[number] = a
 	}
@@ -77,6 +83,11 @@ func (c *Channel) send(body []byte, replied Replied) {
 // Listen hands out the replies until there can be no more.
 func (c *Channel) Listen(from io.Reader) {
 	_ = readFrames(from, func(number uint64, body []byte) error {
+		if number == progress {
+			started, _ := binary.Uvarint(body)
+			c.started.Store(started)
+			return nil
+		}
 		c.mu.Lock()
 		a, open := c.waiting[number]
 		delete(c.waiting, number)
@@ -87,6 +98,9 @@ func (c *Channel) Listen(from io.Reader) {
 		return nil
 	})
 }
+
+// backlog is how many orders a line is not known to have started.
+func (c *Channel) backlog() int { return int(c.given.Load() - c.started.Load()) }
 
 // GiveUp replies ErrUnheard to the orders that have waited for so long.
 func (c *Channel) GiveUp(patience time.Duration) { c.fail(Now()-patience, ErrUnheard) }

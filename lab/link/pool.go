@@ -20,6 +20,13 @@ import (
 // maxConnections keeps a pool that falls behind from running out of descriptors, which would look like verifiers failing.
 const maxConnections = 16_000
 
+const (
+	// A pool whose lines have cores of their own also has reserveLines, which run anywhere and so are less punctual. They
+	// get orders only while the others each have mostBacklog, as when a virtual machine's host takes half of its time.
+	reserveLines = 2
+	mostBacklog  = 48
+)
+
 // PoolConfig describes a Pool.
 type PoolConfig struct {
 	Fleet *Fleet
@@ -41,6 +48,7 @@ type Pool struct {
 	fleet   *Fleet
 	rooms   rooms
 	workers []*worker
+	usual   int // how many of them come before the reserves
 	unwatch func()
 	// descriptors has room for maxConnections.
 	descriptors *semaphore.Weighted
@@ -51,6 +59,7 @@ type Pool struct {
 type setup struct {
 	Verifiers []Verifier
 	SourceIP  netip.Addr
+	ReplyGap  time.Duration
 }
 
 type worker struct {
@@ -64,7 +73,10 @@ type worker struct {
 // StartPool starts the processes.
 func StartPool(config PoolConfig) (*Pool, error) {
 	p := &Pool{fleet: config.Fleet, rooms: rooms{rates: map[string]*decaying{}}, unwatch: func() {}, descriptors: semaphore.NewWeighted(maxConnections)}
-	first := setup{SourceIP: config.SourceIP}
+	first := setup{SourceIP: config.SourceIP, ReplyGap: Gap(1) / 2}
+	if config.Only != nil { // Its replies will wait for the next write to their host anyway.
+		first.ReplyGap = Gap(1)
+	}
 	for _, m := range config.Fleet.members {
 		v := m.Verifier
 		v.Elsewhere = config.Only != nil && !slices.Contains(config.Only, v.ID)
@@ -74,7 +86,11 @@ func StartPool(config PoolConfig) (*Pool, error) {
 	if err := gob.NewEncoder(&encoded).Encode(first); err != nil {
 		return nil, err
 	}
-	for _, cpu := range config.CPUs {
+	cpus := config.CPUs
+	if p.usual = len(cpus); !slices.Contains(cpus, AnyCPU) {
+		cpus = slices.Concat(cpus, slices.Repeat([]int{AnyCPU}, reserveLines))
+	}
+	for _, cpu := range cpus {
 		w, err := startWorker(&config, cpu, encoded.Bytes())
 		if err != nil {
 			p.Close()
@@ -117,7 +133,7 @@ func startWorker(config *PoolConfig, cpu int, setup []byte) (*worker, error) {
 	return w, nil
 }
 
-// Give passes an order to the line that has the fewest. It never waits, and does not keep the order.
+// Give passes an order to a line. It never waits, and does not keep the order.
 func (p *Pool) Give(o *Order, replied Replied) {
 	o.GivenNs = time.Now().UnixNano()
 	if o.Browser == nil || o.Prepare {
@@ -150,12 +166,19 @@ func (p *Pool) give(o *Order, replied Replied) {
 	})
 }
 
-// workerFor returns the one that has the browser's prepared connections, or else the one with the fewest orders.
+// workerFor returns the one that has the browser's prepared connections, or else the one with the fewest orders among
+// those that keep up.
 func (p *Pool) workerFor(browser *Browser) *worker {
 	if browser != nil && browser.Slip != 0 {
-		return p.workers[browser.Slip%uint64(len(p.workers))]
+		return p.workers[browser.Slip%uint64(p.usual)]
 	}
-	return slices.MinFunc(p.workers, func(a, b *worker) int { return cmp.Compare(a.open.Load(), b.open.Load()) })
+	usual := slices.MinFunc(p.workers[:p.usual], func(a, b *worker) int {
+		return cmp.Or(cmp.Compare(max(a.backlog(), mostBacklog), max(b.backlog(), mostBacklog)), cmp.Compare(a.open.Load(), b.open.Load()))
+	})
+	if usual.backlog() <= mostBacklog {
+		return usual
+	}
+	return slices.MinFunc(p.workers, func(a, b *worker) int { return cmp.Compare(a.backlog(), b.backlog()) })
 }
 
 // ServeHost takes the orders of another host's Channel, which has the same fleet, until the connection ends.

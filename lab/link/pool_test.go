@@ -12,9 +12,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"regioncheck/api"
 	"regioncheck/lab/link"
@@ -95,6 +97,41 @@ func TestPoolGivesEachJobItsOwnResult(t *testing.T) {
 	assert.EqualError(t, err, "no luck")
 	_, err = do(pool, &api.Challenge{Verifiers: []api.Target{{ID: "stranger"}}}, job{})
 	assert.ErrorContains(t, err, "not known")
+}
+
+func TestReservesGetOrdersOnlyWhileALineIsBehind(t *testing.T) {
+	t.Parallel()
+	var usable unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &usable))
+	cpu := 0
+	for !usable.IsSet(cpu) {
+		cpu++
+	}
+	pool, err := link.StartPool(link.PoolConfig{Fleet: link.NewFleet(nil), CPUs: []int{cpu}})
+	require.NoError(t, err)
+	defer pool.Close()
+	usual := pool.PIDs()[0]
+	for range 100 {
+		r, err := do(pool, new(api.Challenge), job{})
+		require.NoError(t, err)
+		require.Equal(t, usual, r.PID)
+	}
+
+	require.NoError(t, syscall.Kill(usual, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(usual, syscall.SIGCONT) }()
+	for range 1000 { // It may still answer a few.
+		pool.Give(&link.Order{Job: []byte("{}")}, func([]byte, error) {})
+	}
+	answered := make(chan struct{}, 1)
+	require.Eventually(t, func() bool {
+		pool.Give(&link.Order{Job: []byte("{}")}, func([]byte, error) {
+			select {
+			case answered <- struct{}{}:
+			default:
+			}
+		})
+		return len(answered) > 0
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestPoolFollowsCuts(t *testing.T) {

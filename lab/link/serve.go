@@ -21,8 +21,6 @@ const (
 	workerBallast = 96 << 20
 	// A worker hears of cuts on cutsFile.
 	cutsFile = 3
-	// replyGap is the least time between two writes to the pool, each of which wakes it.
-	replyGap = 500 * time.Microsecond
 )
 
 // Job does an order's job, and appends its result. It shares the line's thread, so it must never compute for long, nor
@@ -51,9 +49,13 @@ type server struct {
 	job     Job
 	run     func(*task)
 	ended   error
+	// replyGap is the least time between two writes to the pool, each of which wakes it.
+	replyGap time.Duration
 
 	unread, unwritten []byte
 	wrote             Time
+	writing           bool   // a write is due
+	started, told     uint64 // orders, and how many of them the pool has heard of
 }
 
 // The tags of a server's parcels.
@@ -81,17 +83,21 @@ func (s *server) receive() {
 func (s *server) close() {}
 
 func (s *server) deliver(tag int, frame []byte, _ Time) {
-	switch {
-	case tag == timeToWrite:
+	if tag == timeToWrite {
 		s.write()
-	case s.network == nil:
+		return
+	}
+	if s.started++; s.started >= s.told+mostBacklog/4 {
+		s.writeSoon()
+	}
+	if s.network == nil {
 		number, body := openFrame(frame)
 		s.reply(number, nil, s.setUp(body))
-	default:
-		t := s.line.idleTask(s.run)
-		t.frame = append(t.frame[:0], frame...)
-		t.resume()
+		return
 	}
+	t := s.line.idleTask(s.run)
+	t.frame = append(t.frame[:0], frame...)
+	t.resume()
 }
 
 func (s *server) setUp(body []byte) error {
@@ -99,7 +105,7 @@ func (s *server) setUp(body []byte) error {
 	if err := gob.NewDecoder(bytes.NewReader(body)).Decode(&first); err != nil {
 		return err
 	}
-	s.network = newNetwork(NewFleet(first.Verifiers), s.line)
+	s.network, s.replyGap = newNetwork(NewFleet(first.Verifiers), s.line), first.ReplyGap
 	return errors.Join(s.network.listen(first.SourceIP), s.line.watch(cutsFile, cutReader{s.network}))
 }
 
@@ -123,17 +129,25 @@ func (s *server) carryOut(t *task) {
 }
 
 func (s *server) reply(number uint64, result []byte, err error) {
-	if len(s.unwritten) == 0 {
-		s.line.holdRelaxed(s.wrote+replyGap, s, timeToWrite, nil)
-	}
 	s.unwritten = appendFrame(s.unwritten, number, func(b []byte) []byte { return appendReply(b, result, err) })
+	s.writeSoon()
+}
+
+func (s *server) writeSoon() {
+	if !s.writing {
+		s.writing = true
+		s.line.holdRelaxed(s.wrote+s.replyGap, s, timeToWrite, nil)
+	}
 }
 
 // write keeps what the pipe has no room for. A pool that waits for a core must not hold up the line.
 func (s *server) write() {
+	if s.told < s.started {
+		s.told, s.unwritten = s.started, appendFrame(s.unwritten, progress, func(b []byte) []byte { return binary.AppendUvarint(b, s.started) })
+	}
 	n, _ := transfer(unix.SYS_WRITE, unix.Stdout, s.unwritten) // If the pool has gone, the input is about to end.
-	if s.wrote, s.unwritten = Now(), append(s.unwritten[:0], s.unwritten[n:]...); len(s.unwritten) > 0 {
-		s.line.holdRelaxed(s.wrote+replyGap, s, timeToWrite, nil)
+	if s.wrote, s.writing, s.unwritten = Now(), false, append(s.unwritten[:0], s.unwritten[n:]...); len(s.unwritten) > 0 {
+		s.writeSoon()
 	}
 }
 

@@ -28,7 +28,7 @@ func (p *Plan) sizeVerifiers() error {
 // verifierCores is about what a verifier uses of a virtual machine that it shares with dozens of others. Its first few
 // hundred exchanges a second each wake it, and later ones share its turns. journal/lab-lines.md has the fit.
 func verifierCores(work float64) float64 {
-	const idle, waking, wokenBy, serving = 0.03, 0.15, 0.075, 0.5
+	const idle, waking, wokenBy, serving = 0.03, 0.045, 0.03, 0.35
 	return idle + waking*(1-math.Exp(-work/wokenBy)) + serving*work
 }
 

@@ -115,12 +115,16 @@ func (h *host) open(runID string) (err error) {
 // the core that woke it, ahead of the line. Zero means one line that shares the machine.
 func (h *host) linkCPUs() int {
 	if h.hasStations() {
+		if len(h.ownVerifiers()) == 0 {
+			return 0
+		}
 		most := runtime.GOMAXPROCS(0) / 2
 		if each := h.Scenario.VerifierCPUs; each > 0 {
 			const rest = 2 // for this process and the kernel's networking
 			most = max(most, runtime.GOMAXPROCS(0)-each*len(h.ownVerifiers())-rest)
 		}
-		return min(int(math.Ceil(h.NeedOf(h.Name).Lines)), most)
+		const stretch = 0.25 // Lines may be that much short, rather than take another core from the verifiers.
+		return min(max(1, int(math.Ceil(h.NeedOf(h.Name).Lines-stretch))), most)
 	}
 	most := runtime.GOMAXPROCS(0) * 5 / 8
 	if len(h.Hosts) == 1 || slices.ContainsFunc(h.Layout, func(n cluster.Node) bool { return n.Host == h.Name }) {
@@ -211,6 +215,10 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	if len(h.Hosts) > 1 && h.station != nil && !h.Load {
 		// Each collection holds up this host's provers. On one machine the nodes need the memory.
 		defer debug.SetGCPercent(debug.SetGCPercent(600))
+	}
+	if h.station != nil && !h.Load && h.Host != h.Hosts[0] {
+		// It only passes frames on, and more threads would spend twice that on waking one another.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	}
 	var watchers sync.WaitGroup
 	defer h.noteOwnShare()
