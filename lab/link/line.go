@@ -73,6 +73,7 @@ type line struct {
 	running           []func()
 	stopping          bool
 	spinning          bool // it never sleeps
+	sparing           bool // it never spins, since it shares cores that are short
 }
 
 func newLine() (*line, error) {
@@ -257,6 +258,9 @@ func (l *line) runMail() {
 // sleep waits for a packet, mail or the next parcel. Just before a punctual one it returns at once, and run spins.
 func (l *line) sleep() {
 	wait := min(l.punctual.next()-spinMargin, l.relaxed.next()) - Now()
+	if l.sparing {
+		wait = max(min(l.punctual.next(), l.relaxed.next())-Now(), shortestSleep)
+	}
 	if l.alone {
 		wait = min(wait, aloneSleep)
 	}

@@ -60,6 +60,7 @@ type setup struct {
 	Verifiers []Verifier
 	SourceIP  netip.Addr
 	ReplyGap  time.Duration
+	Reserve   bool
 }
 
 type worker struct {
@@ -82,16 +83,13 @@ func StartPool(config PoolConfig) (*Pool, error) {
 		v.Elsewhere = config.Only != nil && !slices.Contains(config.Only, v.ID)
 		first.Verifiers = append(first.Verifiers, v)
 	}
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(first); err != nil {
-		return nil, err
-	}
 	cpus := config.CPUs
 	if p.usual = len(cpus); !slices.Contains(cpus, AnyCPU) {
 		cpus = slices.Concat(cpus, slices.Repeat([]int{AnyCPU}, reserveLines))
 	}
-	for _, cpu := range cpus {
-		w, err := startWorker(&config, cpu, encoded.Bytes())
+	for i, cpu := range cpus {
+		first.Reserve = i >= p.usual
+		w, err := startWorker(&config, cpu, first)
 		if err != nil {
 			p.Close()
 			return nil, fmt.Errorf("link: start a line's process: %w", err)
@@ -106,7 +104,11 @@ func StartPool(config PoolConfig) (*Pool, error) {
 	return p, nil
 }
 
-func startWorker(config *PoolConfig, cpu int, setup []byte) (*worker, error) {
+func startWorker(config *PoolConfig, cpu int, first setup) (*worker, error) {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(first); err != nil {
+		return nil, err
+	}
 	theirs, cuts, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -118,7 +120,7 @@ func startWorker(config *PoolConfig, cpu int, setup []byte) (*worker, error) {
 	}
 	w := &worker{aloneProcess: process, Channel: NewChannel(process.stdin, 0, config.Fleet, config.Only), cuts: cuts, gone: make(chan struct{})}
 	ready := make(chan error, 1)
-	w.send(setup, func(_ []byte, err error) { ready <- err })
+	w.send(encoded.Bytes(), func(_ []byte, err error) { ready <- err })
 	go func() {
 		defer close(w.gone)
 		w.Listen(process.stdout)

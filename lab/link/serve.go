@@ -105,6 +105,7 @@ func (s *server) setUp(body []byte) error {
 	if err := gob.NewDecoder(bytes.NewReader(body)).Decode(&first); err != nil {
 		return err
 	}
+	s.line.sparing = first.Reserve
 	s.network, s.replyGap = newNetwork(NewFleet(first.Verifiers), s.line), first.ReplyGap
 	return errors.Join(s.network.listen(first.SourceIP), s.line.watch(cutsFile, cutReader{s.network}))
 }

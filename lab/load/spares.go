@@ -73,17 +73,31 @@ func only(challenge *api.Challenge, keep func(api.Target) bool) *api.Challenge {
 // need new connections, and so calls them only after a failure. A used one would go on with its first exchange, or
 // repeat its report, and the second session's record would lack the probes.
 func sparesWanted(challenge *api.Challenge, first *measured, browser bool) *api.Challenge {
-	reports := make(map[string]wire.Report, api.MaxVerifiers)
+	var room [api.MaxVerifiers]timing
+	reports := room[:0]
 	for _, b := range first.Submissions[0].Reports {
 		r, _ := wire.ParseReport(b) // the session has accepted it
-		reports[r.Verifier] = r
+		reports = append(reports, timing{r.Verifier, r.Status, r.RTT})
+	}
+	reportOf := func(id string) timing {
+		if i := slices.IndexFunc(reports, func(r timing) bool { return r.verifier == id }); i >= 0 {
+			return reports[i]
+		}
+		return timing{}
 	}
 	troubled := slices.ContainsFunc(challenge.Verifiers, func(t api.Target) bool {
-		r := reports[t.ID]
-		return !t.Spare && !r.Status.Timed() || !browser && t.NeededMicros > 0 && r.RTT > time.Duration(t.NeededMicros)*time.Microsecond
+		r := reportOf(t.ID)
+		return !t.Spare && !r.status.Timed() || !browser && t.NeededMicros > 0 && r.rtt > time.Duration(t.NeededMicros)*time.Microsecond
 	})
 	return only(challenge, func(t api.Target) bool {
-		probed := slices.ContainsFunc(first.Links, func(l history.Link) bool { return l.Verifier == t.ID })
-		return troubled && t.Spare && reports[t.ID].Status == 0 && !probed && !slices.Contains(first.unheard, t.ID)
+		probed := func(l history.Link) bool { return l.Verifier == t.ID }
+		return troubled && t.Spare && reportOf(t.ID).status == 0 && !slices.ContainsFunc(first.Links, probed) && !slices.Contains(first.unheard, t.ID)
 	})
+}
+
+// timing is what a prover reads in a report.
+type timing struct {
+	verifier string
+	status   wire.Status
+	rtt      time.Duration
 }
