@@ -1,11 +1,75 @@
 # Cheaper delay lines and stations
 
+Every gain here is the lab's. None changes the product.
+
 ## The problem
 
 In [the last herd](where-the-time-goes.md) the delay lines took 1,490 µs a check, and the stations' own processes about 430 more. The lines were 3 ms late at p99, so few checks were confirmed.
 Each of 44 machines gave three cores to lines, whatever it served. Gob and `net/rpc` were about 70% of a station's process, and 35% of a load host's work.
 
+## The floor
+
+A check has about five exchanges, so its line sends 20 datagrams, takes 20 and signs 15 times. A full line on a Xeon at 2.1 GHz, in `perf`:
+
+| µs a check | Sending, at 4.3 each | Receiving | Signing | The session, and parsing its key | The line's heaps, clock and records | All |
+|---|---|---|---|---|---|---|
+| Now | 86 | 21 | 15 | 25 | 53 | 200 |
+
+The first three are the floor while real verifiers get real datagrams: 120 µs, or 12 cores for the herd. Each further station of a check adds about 55 µs.
+So **the guess that a line's own work was mostly waste was wrong.** A line spins for the last 40 µs before an answer, and so uses its whole core from about 1,500 checks a second. What counts is how full it can be and still keep time.
+
+## What changed
+
+1. **Orders and replies are frames, encoded by hand.** A station passes replies on unread. An order has only the passes of that station's verifiers. A visit has no timer, goroutine or reflection.
+2. **A job is a coroutine,** which the line starts when nothing is due. As goroutines, a batch of jobs all ran before the next answer could leave. Stand-ins get no signatures.
+3. **A line never waits for its pool.** It used to write each reply by itself, and stopped when 64 KB were unread.
+4. **A station has the lines that its own verifiers need,** and areas weigh those too. On machines a verifier took 0.04 cores at 20 exchanges a second, 0.07 at 270 and 0.18 at 2,300, which is the curve in `verifierCores`.
+5. **A host writes about 4,000 times a second at most,** however many stations there are. That wait is taken out of the trip to the backend, as far as it reaches.
+6. **Reserve lines** take orders when the others have 48 not yet started.
+
+The first three were timed together, in `BenchmarkLine`, three times in turn with e260b199 on four cores of a crowded machine:
+
+| One line | Before | After |
+|---|---|---|
+| Five verifiers: µs a check when full | 202, 254, 253 | 178, 228, 222 |
+| Late at p99 at 4,000 a second, µs | 164, 833, 843 | 120, 233, 260 |
+| Two of the five, as at a station: µs when full | 119, 159, 162 | 103, 122, 123 |
+| Late at p99 at 4,000 a second, µs | 91, 124, 143 | 41, 75, 113 |
+
+With reserves, the same overloaded pool took 94, 112 and 117 µs a check, and was 5 to 9 ms late at p99. So they trade confirmed checks for ones that are not missed, and only while a line is behind.
+
+## What failed, or was not built
+
+| Option | Result |
+|---|---|
+| Reading the line's socket outside epoll (a4733514) | 221 and 216 µs against 214 and 217. |
+| Lines that never sleep | On five of eight stations of one run. No difference showed beside the hosts' noise. |
+| One system call for several datagrams | Not built. Entering the kernel is a tenth of a send, and answers to one verifier are seldom due together. |
+| Dropping the visits that queue at a station | Not built. It would turn the lab's lateness into quick verdicts. |
+
 ## The question for machines
 
 Four cores here cannot hold a station beside its verifiers. On virtual machines with tunnels: how full may a station be, should a line sleep, and does a short measurement before a run find the machines that their hosts will starve?
 `three-sites` at 18,000 a second on about 20 machines is the smallest run that can say.
+
+It ran for 30 s on 22 machines of family 26: three for the load, eight for verifiers, six coordinators and five replicas, with real delays between the zones. The product was that of f2f12d84 in all three runs, in this order.
+The new lab had changes 1 to 4, and also no proxies before replicas. No cheater passed.
+
+| | New lab, profiled | New lab | The lab of e260b199 |
+|---|---|---|---|
+| Hosts took, mean and most, % | 15, 46 | 11, 45 | 10, 28 |
+| Lines, µs a check | 653 | 699 | 1,107 |
+| A station's process, cores | 0.3 | 0.3 | 0.5 |
+| Late at p90 and p99, ms | 0.11, 4.3 | 0.05, 3.0 | 0.12, 2.2 |
+| Queued for a line at p99, ms | 1,572 | 616 | 66 |
+| In the verifier that reported last, p50 | 12 | 16 | 64 |
+| The wait at p50 | 155 | 123 | 269 |
+| Missed in a million | 135,342 | 19,109 | 55,489 |
+| Confirmed, % of the provable | 80 | 87 | 71 |
+
+- Cores that lines give back go to verifiers, which halves the typical wait.
+- **Fewer lines made a starved station worse.** A host took 40 to 70% of one for 20 s, and checks queued for its only line. That is the reason for the reserves.
+- Lateness at p99 is the hosts', and no lab inside the machine can mend it.
+- A station's process spent two thirds of its time waking threads, so it now has one.
+- **The gauge foresees little.** Its rank correlation with the share stolen in the next run was 0.31 and 0.26, and 0.6 with itself five minutes later. It did find the worst machine twice, at 76 and 54%.
+  But one that lost 1% to the gauge lost 70% twenty seconds later. So spares help, and cannot keep one starved machine from deciding a run.

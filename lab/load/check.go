@@ -162,8 +162,8 @@ func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err 
 	c.line.Challenge, c.line.IssuedMs, c.expires = challenge.ID, link.Millis(issued-c.origin), issued+api.ChallengeLife
 	// Half of the trip comes first, or the reports would be older than real ones when they are submitted.
 	trip, outward := c.tripToBackend(j), time.Duration(0)
-	if trip > 0 {
-		time.Sleep(trip / 2)
+	if first := trip/2 - c.generator.wayOut(); first > 0 {
+		time.Sleep(first)
 		outward = link.Now() - issued
 	}
 	m, err := c.generator.exchanges(ctx, challenge, j)

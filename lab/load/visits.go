@@ -108,6 +108,14 @@ func (s *stations) keep(ctx context.Context, c *stationClient, tried func()) {
 	}
 }
 
+// wayOut is about how long an order takes to reach its last station.
+func (g *Generator) wayOut() time.Duration {
+	if g.stations == nil {
+		return 0
+	}
+	return g.stations.gap
+}
+
 // having returns the stations of some targets. It may pass over those with only spares.
 func (s *stations) having(targets []api.Target, spares bool) []*stationClient {
 	found := make([]*stationClient, 0, 4)
