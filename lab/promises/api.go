@@ -30,6 +30,7 @@ type ask struct {
 	After      *submitBody `json:"after,omitempty"`
 	NearKm     float64     `json:"near_km,omitempty"`
 	Device     *device     `json:"device,omitempty"`
+	PatienceMs int         `json:"patience_ms,omitempty"`
 }
 
 type device struct {

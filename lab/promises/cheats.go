@@ -40,8 +40,9 @@ func (v *visit) bribe() {
 func (v *visit) lie() {
 	v.measured()
 	for i, e := range v.check.Exchanges {
-		if r, ok := parseReport(e.Report); ok && r.status == statusMeasured && e.Verifier == v.liar {
-			body := slices.Clone(e.Report[:len(e.Report)-ed25519.SignatureSize])
+		if r, ok := parseReport(e.Report); ok && r.timesTheKey(v.check, e) && e.Verifier == v.liar {
+			body := slices.Clone(r.body)
+			body[1] = statusMeasured
 			binary.BigEndian.PutUint32(body[rttOffset:], 2000)
 			if key := v.site.reportKey(v.liar); key != nil {
 				e.Report, e.Lie = slices.Concat(body, ed25519.Sign(key, reportMessage(v.check, e.Verifier, body))), true

@@ -66,7 +66,11 @@ type visit struct {
 
 func (r *recorder) visit(ctx context.Context, random *rand.Rand) {
 	var draw []client
-	for _, c := range clients {
+	kinds := clients
+	if r.load.carries {
+		kinds = slices.Concat(clients, carryingClients)
+	}
+	for _, c := range kinds {
 		draw = append(draw, slices.Repeat([]client{c}, c.share)...)
 	}
 	r.visitAs(ctx, random, draw[random.IntN(len(draw))], region)
@@ -79,7 +83,12 @@ func (r *recorder) visitAs(ctx context.Context, random *rand.Rand, c client, reg
 	if random.Float64() < c.out {
 		v.prover.stand(drawOutside(random))
 	}
+	if r.load.carries {
+		v.prover.unchecked = []float64{0, 0.5, 1, 1}[random.IntN(4)]
+	}
 	switch c.kind {
+	case relayKind:
+		v.prover.seems, v.policies = nearDenver(random), cheatsPolicies
 	case "far": // between two verifiers outside, since one alone cannot reject
 		v.prover.stand(point{35 + random.Float64(), -106.8 + random.Float64()})
 	case "copies":
@@ -160,6 +169,9 @@ func (v *visit) ask(n int) (issued []*check) {
 		asks[i] = v.drawAsk()
 		if n == 1 && v.subject == "" && v.data == "" && v.client.kind != "unhinted" && v.random.IntN(3) == 0 {
 			v.drawDevice(&asks[i])
+		}
+		if v.client.kind == patientKind {
+			asks[i].PatienceMs = []int{100, 700, 2000}[v.random.IntN(3)]
 		}
 	}
 	replies, challenges := callEach[ask, challenge](v.ctx, &v.service, "/v1/challenges", v.keys[v.tenant], asks)

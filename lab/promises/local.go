@@ -21,18 +21,18 @@ import (
 
 // runLocally builds the program in source, and plays the scenarios side by side, each in a process and a folder of its own.
 func runLocally(ctx context.Context, dir, source string, names []string, load workload) error {
-	programs := map[bool]string{} // by whether its clocks can be set
+	programs := map[variant]string{}
 	for _, name := range names {
 		plan, known := scenarios[name]
 		if !known {
 			return fmt.Errorf("unknown scenario %q", name)
 		}
-		if programs[plan.setsClocks] == "" {
-			program, err := build(ctx, source, dir, plan.setsClocks)
+		if programs[plan.variant()] == "" {
+			program, err := build(ctx, source, dir, plan.variant())
 			if err != nil {
 				return err
 			}
-			programs[plan.setsClocks] = program
+			programs[plan.variant()] = program
 		}
 	}
 	var all sync.WaitGroup
@@ -49,7 +49,7 @@ func runLocally(ctx context.Context, dir, source string, names []string, load wo
 		all.Go(func() {
 			defer free.Release(1)
 			begin := time.Now()
-			printed, err := playApart(ctx, filepath.Join(dir, name), programs[scenarios[name].setsClocks], name, load)
+			printed, err := playApart(ctx, filepath.Join(dir, name), programs[scenarios[name].variant()], name, load)
 			free.Release(cores - 1) // The cluster has stopped, and one core judges its record.
 			if err == nil {
 				var judged []byte
@@ -77,7 +77,12 @@ func runLocally(ctx context.Context, dir, source string, names []string, load wo
 	return ctx.Err()
 }
 
-func build(ctx context.Context, source, dir string, setsClocks bool) (string, error) {
+// A variant is how a scenario's program differs from a release.
+type variant struct{ setsClocks, carries bool }
+
+func (s scenario) variant() variant { return variant{s.setsClocks, s.carries} }
+
+func build(ctx context.Context, source, dir string, v variant) (string, error) {
 	goTool := func(args ...string) (string, error) {
 		cmd := exec.CommandContext(ctx, "go", args...)
 		cmd.Dir, cmd.Stderr = source, os.Stderr
@@ -88,7 +93,12 @@ func build(ctx context.Context, source, dir string, setsClocks bool) (string, er
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
-	if setsClocks {
+	tags := ""
+	if v.carries {
+		tags = "alwayscarry"
+		program += "-carrying"
+	}
+	if v.setsClocks {
 		goroot, err := goTool("env", "GOROOT")
 		if err != nil {
 			return "", err
@@ -98,7 +108,7 @@ func build(ctx context.Context, source, dir string, setsClocks bool) (string, er
 		}
 		program += "-with-clocks"
 	}
-	_, err := goTool("build", "-overlay="+overlay, "-o", program, "./cmd/regioncheck")
+	_, err := goTool("build", "-overlay="+overlay, "-tags="+tags, "-o", program, "./cmd/regioncheck")
 	return program, err
 }
 
@@ -141,6 +151,7 @@ func play(ctx context.Context, s *site, load workload) (err error) {
 	if !known {
 		return fmt.Errorf("unknown scenario %q", load.scenario)
 	}
+	load.carries = plan.carries
 	if load.program = s.program; plan.upgrades {
 		if load.previous == "" {
 			return errors.New("this scenario needs --previous")

@@ -60,6 +60,7 @@ func run(ctx context.Context, args []string) error {
 	flags.StringVar(&load.previous, "previous", "", "the last release's program, without which local skips upgrade")
 	archive := flags.String("bucket", "", "record: serve the replicas' archive, as http://HOST:PORT/packs, at this HOST:PORT")
 	rushes := flags.Bool("rush", false, "record: begin a rush on SIGUSR1, and only then the floods")
+	flags.BoolVar(&load.carries, "carries", false, "record: the verifiers were built with -tags alwayscarry, so add relays and patient checks")
 	noCheck := flags.Bool("no-check", false, "play: only record, and leave the judging to check")
 	source := flags.String("source", ".", "local: the product's source")
 	ledgers := flags.String("ledgers", "", "install: a host for each replica, separated by commas")

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -49,7 +50,13 @@ type prover struct {
 	guesses bool
 	// stops makes it set the stop bit in every answer to a verifier that heeds it.
 	stops bool
-	data  *holding // if it answers from data
+	// jitters makes it hold most answers longer, as Wi-Fi does.
+	jitters bool
+	// echoes is how many probes are first answered without the key, from where it wants to seem.
+	echoes byte
+	// unchecked is the chance that it offers a verifier to take an unchecked report.
+	unchecked float64
+	data      *holding // if it answers from data
 }
 
 // places gives where the key is.
@@ -97,9 +104,12 @@ func (p prover) exchange(id []byte, t target) exchange {
 	if p.stops {
 		last[n+1+32] = wantsStatus
 	}
+	if rand.Float64() < p.unchecked {
+		last[n+1+32] |= takesUnchecked
+	}
 	asked := map[byte][]byte{} // each probe of data's nonce and number of places
 	send(last)
-	buffer, number := make([]byte, 256), byte(0)
+	buffer, number := make([]byte, 512), byte(0)
 	for silences := 0; silences < tries; {
 		_ = socket.SetReadDeadline(time.Now().Add(repeatAfter))
 		n, err := socket.Read(buffer)
@@ -135,8 +145,17 @@ func (p prover) exchange(id []byte, t target) exchange {
 			if last = p.answer(id, t.ID, number, nonce); packet[headerSize] >= statusUnit {
 				last[headerSize] += stopBit
 			}
-			time.Sleep(p.roundTrip(verifierPlaces[t.ID].point) - time.Duration(now()-got-1)*time.Microsecond)
-			e.Probes = append(e.Probes, probe{nonce, got, now()})
+			wait := p.roundTrip(verifierPlaces[t.ID].point)
+			if number <= p.echoes {
+				clear(last[headerSize+1+nonceSize:])
+				wait = p.seems.roundTrip(verifierPlaces[t.ID].point)
+			} else if p.jitters {
+				wait += rand.N(20 * time.Millisecond)
+			}
+			time.Sleep(wait - time.Duration(now()-got-1)*time.Microsecond)
+			if number > p.echoes { // A false answer must not be timed.
+				e.Probes = append(e.Probes, probe{nonce, got, now()})
+			}
 			send(last)
 			if p.guesses {
 				send(p.answer(id, t.ID, number+1, nonce))
@@ -147,14 +166,19 @@ func (p prover) exchange(id []byte, t target) exchange {
 }
 
 func (p prover) answer(id []byte, verifier string, number byte, nonce []byte) []byte {
-	signature := ed25519.Sign(p.key, slices.Concat([]byte("regioncheck answer v1\x00"), id, nonce, []byte(verifier)))
-	return slices.Concat([]byte{1, kindAnswer}, id, []byte{number}, nonce, signature)
+	return slices.Concat([]byte{1, kindAnswer}, id, []byte{number}, nonce, ed25519.Sign(p.key, answerMessage(id, nonce, verifier)))
+}
+
+func answerMessage(id, nonce []byte, verifier string) []byte {
+	return slices.Concat([]byte("regioncheck answer v1\x00"), id, nonce, []byte(verifier))
 }
 
 type report struct {
-	status   byte
-	rttUs    int64
-	verifier string
+	status          byte
+	rttUs           int64
+	verifier        string
+	body, signature []byte
+	carried         carried // if it is unchecked
 }
 
 func parseReport(b []byte) (report, bool) {
@@ -166,12 +190,17 @@ func parseReport(b []byte) (report, bool) {
 		return report{}, false
 	}
 	name := addressOffset + 1 + int(b[addressOffset])
-	if len(b) <= name || len(b) != name+1+int(b[name])+ed25519.SignatureSize {
+	if len(b) <= name {
+		return report{}, false
+	}
+	body := name + 1 + int(b[name])
+	rest := len(b) - body - ed25519.SignatureSize
+	if b[1] == statusUnchecked && rest <= 2*answerSize || b[1] != statusUnchecked && rest != 0 {
 		return report{}, false
 	}
 	return report{
-		status: b[1], rttUs: int64(binary.BigEndian.Uint32(b[rttOffset:])),
-		verifier: string(b[name+1 : len(b)-ed25519.SignatureSize]),
+		status: b[1], rttUs: int64(binary.BigEndian.Uint32(b[rttOffset:])), verifier: string(b[name+1 : body]),
+		body: b[:body], signature: b[body:][:ed25519.SignatureSize], carried: b[body+ed25519.SignatureSize:],
 	}, true
 }
 

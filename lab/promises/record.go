@@ -17,6 +17,7 @@ type workload struct {
 	rate     int
 	seed     uint64
 	scenario string
+	carries  bool // the verifiers carry whenever they may
 	// An upgrade goes from the previous release's program to this one.
 	program, previous string
 }
@@ -108,7 +109,7 @@ func newRecorder(ctx context.Context, s *site, load workload) (*recorder, error)
 		return nil, err
 	}
 	r := &recorder{site: s, load: load, newest: map[string]uint64{}, trace: trace{
-		Version: traceVersion, Scenario: load.scenario, AuditKey: s.described().AuditKey, Replicas: len(ledger.Members),
+		Version: traceVersion, Scenario: load.scenario, Carries: load.carries, AuditKey: s.described().AuditKey, Replicas: len(ledger.Members),
 		Logs: map[string][]verdict{}, Verified: map[string]bool{},
 	}}
 	if err = r.service.connect(s, 0); err != nil {

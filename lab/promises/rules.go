@@ -175,6 +175,9 @@ func (f *findings) requireCoverage() {
 	if f.Scenario == "" {
 		needed = append(needed, serversAndErasuresTests...)
 	}
+	if f.Carries {
+		needed = append(needed, carryingTests...)
+	}
 	if len(f.SpareAsks) > 0 {
 		needed = append(needed, revokedKeyRefused, refusedOnAStream)
 	}

@@ -38,6 +38,7 @@ func (f *findings) judgeMeasurements() {
 		}
 		if s := f.savedBy[c.Challenge.ID]; s != nil && !s.redacted {
 			counted, discs := f.judgeEvidence(c, s)
+			f.judgeCarried(c, s)
 			if c.Ask.Region == region {
 				f.judgeProof(c, s, counted, discs)
 				f.judgeExclusion(c, s, discs)
@@ -49,10 +50,13 @@ func (f *findings) judgeMeasurements() {
 // judgeExchange holds a report against how long the prover really kept its answers back.
 func (f *findings) judgeExchange(c *check, e exchange) {
 	r, ok := parseReport(e.Report)
-	if !ok || r.status != statusMeasured || f.lies(e) {
+	if !ok || !r.timesTheKey(c, e) || f.lies(e) {
 		return
 	}
 	f.seen["reports measured"]++
+	if c.Ask.PatienceMs > 0 && len(e.Probes) > mostImpatient {
+		f.seen[patientExchanges]++
+	}
 	var held []instant
 	for _, p := range e.Probes {
 		held = append(held, p.Answered-p.Got)
@@ -92,7 +96,7 @@ func (f *findings) judgeEvidence(c *check, s *saved) (counted []string, discs []
 			continue
 		}
 		r, ok := parseReport(m.Report)
-		if !ok || i < 0 || !bytes.Equal(m.Report, c.Exchanges[i].Report) || r.status != statusMeasured || r.verifier != m.Verifier || !f.signed(c, m) {
+		if !ok || i < 0 || !bytes.Equal(m.Report, c.Exchanges[i].Report) || !r.timesTheKey(c, c.Exchanges[i]) || r.verifier != m.Verifier || !f.signed(c, m) {
 			f.breaks("1 a report is measured and signed, never estimated", "%s: %s", s.Challenge, m.Verifier)
 			continue
 		}
@@ -108,10 +112,13 @@ func (f *findings) judgeEvidence(c *check, s *saved) (counted []string, discs []
 }
 
 func (f *findings) signed(c *check, m measurement) bool {
-	body := len(m.Report) - ed25519.SignatureSize
-	return slices.ContainsFunc(f.Listings, func(l listing) bool {
-		return l.ID == m.Listing && l.Verifier == m.Verifier &&
-			ed25519.Verify(publicKey(l.Key), reportMessage(c, m.Verifier, m.Report[:body]), m.Report[body:])
+	r, _ := parseReport(m.Report)
+	message := reportMessage(c, m.Verifier, r.body)
+	if r.status == statusUnchecked {
+		message = r.carried.message(c, r.body)
+	}
+	return message != nil && slices.ContainsFunc(f.Listings, func(l listing) bool {
+		return l.ID == m.Listing && l.Verifier == m.Verifier && ed25519.Verify(publicKey(l.Key), message, r.signature)
 	})
 }
 

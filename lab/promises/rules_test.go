@@ -385,7 +385,7 @@ var plants = []violation{
 }
 
 func TestPlantedViolationsAreFound(t *testing.T) {
-	for _, p := range slices.Concat(plants, auditPlants, recoveryPlants, rushPlants, decisionPlants) {
+	for _, p := range slices.Concat(plants, auditPlants, recoveryPlants, rushPlants, decisionPlants, carriedPlants) {
 		t.Run(p.rule, func(t *testing.T) {
 			f := newFake()
 			p.plant(f)
@@ -420,7 +420,7 @@ func TestADegreeOfLatitude(t *testing.T) {
 func TestTheDocumentedReportIsRead(t *testing.T) {
 	body, _ := hex.DecodeString("01010102030405060708000004d204c00002070564656e2d31")
 	signed := slices.Concat(body, make([]byte, ed25519.SignatureSize))
-	if got, _ := parseReport(signed); got != (report{statusMeasured, 1234, "den-1"}) {
+	if got, _ := parseReport(signed); got.status != statusMeasured || got.rttUs != 1234 || got.verifier != "den-1" {
 		t.Errorf("got %+v", got)
 	}
 	for n := range signed {

@@ -26,6 +26,8 @@ type scenario struct {
 	drill func(*drill)
 
 	cuts, setsClocks, smallDisks, archives, upgrades bool // what the drill needs
+	// carries has verifiers carry answers whenever they may, and adds relays and patient checks.
+	carries bool
 	// window, if set, is so small that the replicas pack and trim all the time.
 	window string
 	// tests is what a run must have had, beyond what every run must.
@@ -41,7 +43,7 @@ var (
 var scenarios = map[string]scenario{
 	"three":  {replicas: 3, script: (*ledger).minorityLosses},
 	"five":   {replicas: 5, script: (*ledger).restartsBesideTheDead, tests: []string{"periods " + twoDead}},
-	"packed": {replicas: 3, script: (*ledger).minorityLosses, window: "256KiB"},
+	"packed": {replicas: 3, script: (*ledger).minorityLosses, window: "256KiB", carries: true},
 	"rollback": {
 		replicas: 3, script: (*ledger).rollbacks, sparesCoordinators: true,
 		tests: []string{"periods " + rolledBack, "periods " + broughtBack, "periods " + oneNewDisk, lostResubmitted},
@@ -54,7 +56,7 @@ var scenarios = map[string]scenario{
 	"restore":   {replicas: 1, drill: (*drill).returnAfterRestore, cuts: true, tests: []string{lostExpired}},
 	"survivor":  {replicas: 3, drill: (*drill).backUpASurvivor},
 	"erasure":   {replicas: 3, drill: (*drill).eraseAmidFaults, window: "256KiB"},
-	"mixed":     {replicas: 3, cores: 6, drill: (*drill).eraseAndWatchAmidFaults, window: "256KiB", cuts: true, archives: true, tests: append([]string{refusedWithoutMajority, purgedFromBucket}, serversAndErasuresTests...)},
+	"mixed":     {replicas: 3, cores: 6, drill: (*drill).eraseAndWatchAmidFaults, window: "256KiB", carries: true, cuts: true, archives: true, tests: append([]string{refusedWithoutMajority, purgedFromBucket}, serversAndErasuresTests...)},
 	"retention": {replicas: 3, drill: (*drill).expireAmidFaults, window: "256KiB", setsClocks: true},
 	"newcomer":  {replicas: 3, drill: (*drill).startAfterRollback, tests: []string{lostResubmitted, lostExpired}},
 	"verifiers": {replicas: 3, drill: (*drill).startAfterVerifiersFail, cuts: true, setsClocks: true, tests: []string{mustVoid(cutOff), mustVoid(foundSlow)}},

@@ -35,6 +35,7 @@ type trace struct {
 	AuditKey  string // from init, and not from the service
 	Replicas  int
 	Scenario  string // if the faults were made by the check itself
+	Carries   bool   `json:",omitempty"`
 	Checks    []*check
 	Refused   []reply // clients' asks that got no challenge
 	NoLooks   []refusedLook
