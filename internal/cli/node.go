@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/base/confine"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/node"
@@ -30,7 +31,11 @@ func nodeCommand(role identity.Role, config *node.Config, command *cobra.Command
 		if code, ran := confine.RunAsInit(); ran {
 			return &exitError{code: code}
 		}
-		if os.Getenv("GOGC") == "" {
+		switch {
+		case os.Getenv("GOGC") != "":
+		case role == identity.Verifier: // At a peak its heap is mostly spent passes.
+			buffers.PaceByScanning(gcPercent[role])
+		default:
 			debug.SetGCPercent(gcPercent[role])
 		}
 		log, flush := serviceLog(cmd, config.LogLevel)
