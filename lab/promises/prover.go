@@ -96,17 +96,7 @@ func (p prover) exchange(id []byte, t target) exchange {
 	defer socket.Close()
 
 	send := func(packet []byte) { _, _ = socket.Write(packet) } // a failure is one more lost packet
-	last := make([]byte, helloSize)
-	n := copy(last, slices.Concat([]byte{1, kindHello}, id, p.key.Public().(ed25519.PublicKey), t.Pass))
-	if p.data != nil {
-		copy(last[n+1:], p.data.commitment())
-	}
-	if p.stops {
-		last[n+1+32] = wantsStatus
-	}
-	if rand.Float64() < p.unchecked {
-		last[n+1+32] |= takesUnchecked
-	}
+	last := p.hello(id, t)
 	asked := map[byte][]byte{} // each probe of data's nonce and number of places
 	send(last)
 	buffer, number := make([]byte, 512), byte(0)
@@ -163,6 +153,21 @@ func (p prover) exchange(id []byte, t target) exchange {
 		}
 	}
 	return e
+}
+
+func (p prover) hello(id []byte, t target) []byte {
+	packet := make([]byte, helloSize)
+	n := copy(packet, slices.Concat([]byte{1, kindHello}, id, p.key.Public().(ed25519.PublicKey), t.Pass))
+	if p.data != nil {
+		copy(packet[n+1:], p.data.commitment())
+	}
+	if p.stops {
+		packet[n+1+32] = wantsStatus
+	}
+	if rand.Float64() < p.unchecked {
+		packet[n+1+32] |= takesUnchecked
+	}
+	return packet
 }
 
 func (p prover) answer(id []byte, verifier string, number byte, nonce []byte) []byte {
