@@ -60,6 +60,6 @@ With --stay it leaves out the outage and the last step, unless --play says other
 	flags.Float64Var(&o.share, "share", 1, "the share of each site's servers that is played")
 	flags.Float64Var(&o.slow, "slow", 0, "multiply every delay, by default 4 times if the machine is too busy to keep time")
 	flags.BoolVar(&o.stay, "stay", false, "keep the cluster and the agents running, to try the commands and the console on")
-	cmd.AddCommand(scaleCommand())
+	cmd.AddCommand(scaleCommand(), restartCommand())
 	return cmd
 }
