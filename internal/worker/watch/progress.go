@@ -68,7 +68,8 @@ type fold struct {
 	outages *state.OutageIndex
 	judge   *rejudger
 	// passed, if set, gets the proofs that verdicts end.
-	passed passedProofs
+	passed  passedProofs
+	pending batch
 	// page is what todaysPage last found, for a Today that began at pageOfMs.
 	page     page
 	pageOfMs int64
@@ -78,17 +79,24 @@ type fold struct {
 
 // advance comes before each verdict and edit.
 func (f *fold) advance(toMs int64) {
-	if dueMs := toMs - toMs%f.compareEveryMs; dueMs > f.SettledMs {
+	if dueMs := f.compareDueMs(toMs); dueMs > f.SettledMs {
 		f.settleAll(dueMs)
 		f.compare(dueMs)
 	}
 	f.LatestMs = max(f.LatestMs, f.SettledMs, toMs)
 }
 
+// compareDueMs is when the last comparison up to a time is due.
+func (f *fold) compareDueMs(toMs int64) int64 { return toMs - toMs%f.compareEveryMs }
+
+func stampAsked(rec *record.Record) string {
+	return strings.TrimSuffix(strings.TrimPrefix(rec.Challenge.Context, api.ServerContext), followUpSuffix)
+}
+
 // add takes in the next verdict, which must be of Today.
 func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
 	f.advance(atMs)
-	stamp := strings.TrimSuffix(strings.TrimPrefix(rec.Challenge.Context, api.ServerContext), followUpSuffix)
+	stamp := stampAsked(rec)
 	asked := cmp.Or(f.enrolments[stamp], f.ended[stamp])
 	if asked == nil || !asked.owns(rec) || atMs >= asked.unmarkedEndMs() {
 		return nil
@@ -136,7 +144,9 @@ func (f *fold) take(s *server, v *state.Verdict, rec *record.Record) {
 		m.ForgetUnclean()
 	}
 	if f.passed != nil && before.Proven() && before.Standing != m.Standing(m.AtMs, f.outagesOf(s)) {
+		f.judge.mu.Lock()
 		f.passed.add(xxhash.Sum64String(s.Name), before)
+		f.judge.mu.Unlock()
 	}
 	if counts.Check {
 		a.addCheck(v)
