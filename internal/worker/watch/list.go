@@ -3,6 +3,8 @@ package watch
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -104,6 +106,8 @@ func (p *plan) save(tx *catalog.Tx, tenant string) error {
 		}
 		return nil
 	}
+	// A coordinator that starts reads servers by name, and their values lie by revision.
+	slices.SortStableFunc(p.Steps, func(a, b step) int { return strings.Compare(a.Name, b.Name) })
 	p.By = tx.Actor()
 	whole, err := pack(p)
 	plans.Put(tx, tenant, whole)
