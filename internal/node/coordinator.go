@@ -97,6 +97,12 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	p.turns = queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads)
 	defer background(ctx, func(ctx context.Context) { p.roster.ServeDatagrams(ctx, calls, p.turns) })()
 	p.roster.Learn(ctx, peers)
+	supervisor, err := n.newSupervisor(ctx, p)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = supervisor.listener.Close() }()
+	defer background(ctx, supervisor.run)()
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -123,13 +129,8 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	p.reach = reach.New(reach.Config{Identity: n.id, Catalog: p.catalog, Roster: p.roster, SourceIP: n.SourceIP, Log: n.Log})
 	defer background(ctx, p.reach.Run)()
 
-	supervisor, err := n.newSupervisor(ctx, p)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = supervisor.listener.Close() }()
 	router := supervisor.routes(ctx)
-	defer background(ctx, supervisor.run)()
+	supervisor.open.Store(true)
 	limit := newConnectionLimit(n.room.connections(), n.room.streams())
 	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), limit, n.id.CheckingPeers(hangingUp(ctx, router)))
 	if err != nil {

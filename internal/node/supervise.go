@@ -35,6 +35,8 @@ type supervisor struct {
 	parts    *parts
 	listener net.Listener
 	secret   string
+	// open says that the coordinator has its catalog and its routes.
+	open atomic.Bool
 }
 
 func (n *node) newSupervisor(ctx context.Context, p *parts) (*supervisor, error) {
@@ -103,9 +105,10 @@ func (s *supervisor) tell(ctx context.Context, to io.Writer, answers *answers) e
 		if answers.missed.Add(1) > deafNews {
 			return errors.New("it hangs")
 		}
+		open := s.open.Load()
 		err := json.MarshalWrite(to, news{
 			Credentials: s.Credentials, SourceIP: s.SourceIP, Secret: s.secret, Changes: s.keeper.changes.Load(), Answers: answers.count.Load(),
-			Ready: s.parts.ready() == nil, Absent: s.parts.ledger.Absent(), Mark: s.parts.ledger.Mark(),
+			Opening: !open, Ready: open && s.parts.ready() == nil, Absent: s.parts.ledger.Absent(), Mark: s.parts.ledger.Mark(),
 			DateMs: s.parts.roster.DateMs(), LatestMs: s.parts.roster.LatestMs(), At: time.Now(),
 		})
 		if err != nil {

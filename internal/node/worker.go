@@ -47,6 +47,8 @@ type news struct {
 	// Changes counts the changes to the credentials folder, which only the coordinator writes.
 	Changes uint64 `json:"changes"`
 	Ready   bool   `json:"ready"`
+	// Opening says that the coordinator is still reading the catalog, and may yet give the ledger what a recovery has lost.
+	Opening bool `json:"opening"`
 	// Answers counts the worker's answers that had been read before Absent was.
 	Answers uint64 `json:"answers"`
 	// Absent is ledger.Client.Absent, from just before Mark.
@@ -121,6 +123,7 @@ func runWorker(from io.Reader, to io.Writer, listener net.Listener, config Confi
 	w.awaitMarks(ctx) // It may have been started during its coordinator's absence.
 
 	p := w.newParts(datedLedger{client, w.noLater}, catalog.New)
+	w.readAhead(ctx, p.catalog)
 	err = w.awaitLedger(ctx, func() error {
 		if err := p.catalog.Load(ctx); err != nil {
 			return err
@@ -134,6 +137,16 @@ func runWorker(from io.Reader, to io.Writer, listener net.Listener, config Confi
 		return nil
 	}
 	return err
+}
+
+// readAhead copies the catalog while the coordinator does, and returns once that has finished. Nothing may use the copy before it
+// is loaded again.
+func (w *worker) readAhead(ctx context.Context, c *catalog.Catalog) {
+	if w.latest.Load().Opening {
+		_ = c.Load(ctx) // The next load begins again, and reports what is wrong.
+	}
+	for w.latest.Load().Opening && sleep.For(ctx, newsEvery/10) == nil {
+	}
 }
 
 func (w *worker) serve(ctx context.Context, p *parts, listener net.Listener) error {
