@@ -145,7 +145,8 @@ func (w *worker) readAhead(ctx context.Context, c *catalog.Catalog) {
 	if w.latest.Load().Opening {
 		_ = c.Load(ctx) // The next load begins again, and reports what is wrong.
 	}
-	for w.latest.Load().Opening && sleep.For(ctx, newsEvery/10) == nil {
+	for w.latest.Load().Opening && ctx.Err() == nil {
+		_ = sleep.For(ctx, newsEvery/10)
 	}
 }
 

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -21,8 +20,8 @@ func TestVerdictsThatAreFoldedTogetherKeepTheirPlaceAmongEditsAndDays(t *testing
 	for n := range 48 {
 		r.serve(5 * time.Second)
 		r.check(names[n%len(names)], []attempt{honest, honest, {stretch: 6}, honest, casper, honest, honest}[n%7])
-		if n%11 == 10 {
-			require.NoError(t, r.relabel(names[n%len(names)], 0, fmt.Sprint("label-", n)))
+		if n == 11 { // Its next check is the next verdict.
+			require.NoError(t, r.relabel("a", 0, "acme"))
 		}
 	}
 	together, err := behind.statement(t.Context(), cobalt, "", fromMs, r.NowMs())
@@ -35,7 +34,7 @@ func TestVerdictsThatAreFoldedTogetherKeepTheirPlaceAmongEditsAndDays(t *testing
 	firstDay, err := behind.statement(t.Context(), cobalt, "", fromMs, fromMs+dayMs)
 	require.NoError(t, err)
 	assert.Equal(t, 4, firstDay.Servers[0].Checks, "those before midnight")
-	labelled, err := behind.statement(t.Context(), cobalt, "label-10", fromMs, r.NowMs())
+	labelled, err := behind.statement(t.Context(), cobalt, "acme", fromMs, r.NowMs())
 	require.NoError(t, err)
 	assert.Equal(t, 6, labelled.Servers[0].Checks, "those after the edit")
 }

@@ -196,8 +196,8 @@ func (t *restartTrial) countFlags(ctx context.Context) error {
 
 func (t *restartTrial) restart(ctx context.Context, program string) error {
 	behind, err := t.unstored(ctx)
-	for ; err == nil && behind >= 400_000; behind, err = t.unstored(ctx) { // It is about to be stored.
-		err = sleep.For(ctx, time.Second)
+	for err == nil && behind >= 400_000 && sleep.For(ctx, time.Second) == nil { // It is about to be stored.
+		behind, err = t.unstored(ctx)
 	}
 	if err != nil {
 		return err
