@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/cpu"
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo/region"
@@ -28,8 +28,8 @@ const (
 func intricate(r *region.Region) bool { return r.Points() > intricatePoints }
 
 func intricateLimits() fair.Limits {
-	half := max(runtime.GOMAXPROCS(0)/2, 1)
-	return fair.Limits{Each: half, All: half, Cores: 0.4 * float64(runtime.GOMAXPROCS(0)), Burst: time.Second}
+	half := max(cpu.Cores()/2, 1)
+	return fair.Limits{Each: half, All: half, Cores: 0.4 * float64(cpu.Cores()), Burst: time.Second}
 }
 
 func refuseIntricate() error {

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/cpu"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
@@ -28,7 +28,7 @@ const (
 
 // repeatRate is how many submissions a second one address may make that are not a challenge's first. It stops growing
 // with the cores, since each is a read at the ledger's leader.
-func repeatRate() int { return 500 * min(runtime.GOMAXPROCS(0), 4) }
+func repeatRate() int { return 500 * min(cpu.Cores(), 4) }
 
 var errRepeats = api.RetryLater(api.CodeSubjectLimit, repeatPause, "this address sends too many bad, expired or repeated submissions")
 

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"net/netip"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"regioncheck/internal/base/cpu"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/cluster/catalog"
@@ -94,7 +94,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.turns = queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads)
+	p.turns = queue.New(cpu.Cores(), queue.AfterPendingReads)
 	defer background(ctx, func(ctx context.Context) { p.roster.ServeDatagrams(ctx, calls, p.turns) })()
 	p.roster.Learn(ctx, peers)
 	supervisor, err := n.newSupervisor(ctx, p)
@@ -146,6 +146,9 @@ func (n *node) runCoordinator(ctx context.Context) error {
 			_ = server.Close()
 		}
 	}()
+	if n.OwnsProcess {
+		defer background(ctx, cpu.Fit)()
+	}
 	serving, stopServing := n.afterNotice(ctx)
 	defer stopServing()
 	return p.eachSnapshot(serving, func(snapshot *catalog.Snapshot) error {

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"regioncheck/internal/base/cpu"
 	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/coordinator/web"
 )
@@ -49,7 +49,7 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, l
 		return nil, err
 	}
 	if listener = (web.Listener{Listener: listener}); secure != nil {
-		listener, secure = inTurns(listener, secure, max(1, runtime.GOMAXPROCS(0)/2))
+		listener, secure = inTurns(listener, secure, max(1, cpu.Cores()/2))
 	}
 	server := &http.Server{
 		ConnContext: withConn, HTTP2: http2,

@@ -1,9 +1,8 @@
-// Package cpu measures how much of its cores this process uses.
+// Package cpu measures how much of its cores this process uses, and keeps it to those that it needs.
 package cpu
 
 import (
 	"math"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -26,7 +25,7 @@ type Gauge struct {
 func (g *Gauge) Read() float64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.note(time.Now(), Used(), runtime.GOMAXPROCS(0))
+	return g.note(time.Now(), Used(), Cores())
 }
 
 func (g *Gauge) note(now time.Time, used time.Duration, cores int) float64 {
