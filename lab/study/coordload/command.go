@@ -38,6 +38,7 @@ type options struct {
 	verifiers, regions              []string
 	rates                           []float64
 	clusterRate                     float64
+	strained                        bool
 	span                            time.Duration
 }
 
@@ -65,6 +66,7 @@ for each check and the waits at each rate, and fails if a verdict is wrong.`,
 	flags.IntVar(&o.inFlight, "in-flight", 256, "open checks for each of the coordinator's cores, when it is full")
 	flags.IntVar(&o.backends, "backends", 4, "backends, each with a stream for asks and one for submissions")
 	flags.Float64Var(&o.clusterRate, "cluster-rate", 100_000, "the whole cluster's checks a second, by which verifiers say how busy they are")
+	flags.BoolVar(&o.strained, "strained", false, "make the busiest verifiers full, and one in ten lag")
 	flags.IntVar(&o.warm, "warm", 200_000, "checks before the first count")
 	flags.DurationVar(&o.span, "span", 5*time.Second, "how long to count at each rate")
 	flags.StringVar(&o.profiles, "profiles", "", "`folder` for a CPU profile at each rate, which is taken after the count")
@@ -164,7 +166,7 @@ func (b *bench) start(ctx context.Context, cpus []int) error {
 	if err := c.Enrol(starting, c.Installation, c.JoinTokens); err != nil {
 		return err
 	}
-	if b.fleet, err = startFleet(ctx, c.Cluster, listed, b.clusterRate); err != nil {
+	if b.fleet, err = startFleet(ctx, c.Cluster, listed, b.options); err != nil {
 		return err
 	}
 	if err := c.AwaitServing(starting, c.Installation); err != nil {

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log"
 	"log/slog"
-	"math"
 	mathrand "math/rand/v2"
 	"net"
 	"net/http"
@@ -39,6 +38,8 @@ type fleet struct {
 	trips  map[netip.Addr]time.Duration // by a stand-in's address
 	poller int                          // of their UDP sockets
 
+	strained bool
+
 	// looks counts the challenges that were measured, and calls the roll calls that came by datagram.
 	looks, calls atomic.Int64
 
@@ -48,12 +49,12 @@ type fleet struct {
 }
 
 // startFleet plays verifiers that have been enrolled. The caller must close it.
-func startFleet(ctx context.Context, c *cluster.Cluster, listed []world.Verifier, clusterRate float64) (*fleet, error) {
+func startFleet(ctx context.Context, c *cluster.Cluster, listed []world.Verifier, o *options) (*fleet, error) {
 	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	f := &fleet{Network: sockets.Default, byName: map[string]*standIn{}, trips: map[netip.Addr]time.Duration{}, poller: poller}
+	f := &fleet{Network: sockets.Default, byName: map[string]*standIn{}, trips: map[netip.Addr]time.Duration{}, poller: poller, strained: o.strained}
 	f.closers = append(f.closers, func() error { return unix.Close(poller) })
 	ctx, f.stop = context.WithCancel(ctx)
 	var senders []beat.Config
@@ -68,7 +69,7 @@ func startFleet(ctx context.Context, c *cluster.Cluster, listed []world.Verifier
 	}
 	sockets.Default = f
 	f.running.Go(func() { f.serveDatagrams(ctx) })
-	f.running.Go(func() { f.followRates(ctx, clusterRate) })
+	f.running.Go(func() { f.followRates(ctx, o.clusterRate) })
 	for _, sender := range senders {
 		f.running.Go(func() { beat.Send(ctx, sender) })
 		time.Sleep(time.Millisecond) // Real verifiers do not beat in step.
@@ -95,6 +96,9 @@ func (f *fleet) add(listed world.Verifier, dir string) (none beat.Config, _ erro
 	v := &standIn{
 		Verifier: listed, trip: flight(listed.Position, columbus, stretch), run: uint64(mathrand.Uint32()), urgent: make(chan struct{}, 1),
 		public: credentials.ReportSigner(state.Secrets[0]).Public(), signer: keys.FromSeed(state.Secrets[0]),
+	}
+	if f.strained && len(f.all)%laggards == 0 {
+		v.trip += lag
 	}
 	_, _ = rand.Read(v.passKey[:]) // never fails
 	v.rollKey = v.passKey.RollKey()
@@ -147,7 +151,7 @@ func (c farConn) Read(p []byte) (int, error) {
 // followRates gives each stand-in the part of the cluster's rate that its recent share of the looks would be.
 func (f *fleet) followRates(ctx context.Context, clusterRate float64) {
 	const memory = 30_000 // looks
-	last, lastLooks := make([]uint64, len(f.all)), int64(0)
+	last, rates, lastLooks := make([]uint64, len(f.all)), make([]float64, len(f.all)), int64(0)
 	for sleep.For(ctx, beat.Interval) == nil {
 		looks := f.looks.Load()
 		if looks == lastLooks {
@@ -156,9 +160,9 @@ func (f *fleet) followRates(ctx context.Context, clusterRate float64) {
 		fresh := float64(looks - lastLooks)
 		weight := min(1, fresh/float64(min(looks, memory)))
 		for i, v := range f.all {
-			exchanges, rate := v.exchanges.Load(), math.Float64frombits(v.rate.Load())
-			rate += weight * (clusterRate*float64(exchanges-last[i])/fresh - rate)
-			v.rate.Store(math.Float64bits(rate))
+			exchanges := v.exchanges.Load()
+			rates[i] += weight * (clusterRate*float64(exchanges-last[i])/fresh - rates[i])
+			v.bear(rates[i], exchanges-last[i], f.strained)
 			last[i] = exchanges
 		}
 		lastLooks = looks

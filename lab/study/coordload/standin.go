@@ -3,6 +3,7 @@ package coordload
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"sync/atomic"
@@ -20,6 +21,10 @@ import (
 
 // A stand-in says that it is as busy as a verifier with verifierCores would be, at exchangeCost each, up to mostBusy.
 const verifierCores, exchangeCost, mostBusy = 4, 80 * time.Microsecond, 0.9
+
+// A strained one has strainedCores, and says that it turns away what those cannot serve. Its load swings by that share
+// from beat to beat. One in laggards is heard lag late.
+const strainedCores, swing, laggards, lag = 0.4, 0.2, 10, 40 * time.Millisecond
 
 // columbus is where the coordinator is.
 var columbus = geo.Point{Lat: 39.96, Lon: -83}
@@ -41,18 +46,30 @@ type standIn struct {
 	signer  keys.Signer
 	urgent  chan struct{}
 
-	exchanges atomic.Uint64
-	rate      atomic.Uint64 // the bits of the exchanges a second that the whole cluster would give it
+	exchanges, refused atomic.Uint64
+	load               atomic.Uint64 // the bits of what it says of that
 }
 
-func (v *standIn) busy() float64 {
-	return min(mostBusy, math.Float64frombits(v.rate.Load())*exchangeCost.Seconds()/verifierCores)
+func (v *standIn) busy() float64 { return math.Float64frombits(v.load.Load()) }
+
+// bear takes the exchanges a second that the whole cluster would give it, and the number that it has just had.
+func (v *standIn) bear(rate float64, fresh uint64, strained bool) {
+	cores := rate * exchangeCost.Seconds()
+	busy := min(mostBusy, cores/verifierCores)
+	if strained {
+		busy = cores / strainedCores * (1 + swing*(2*rand.Float64()-1))
+		v.refused.Add(uint64(float64(fresh) * max(busy-1, 0)))
+	}
+	v.load.Store(math.Float64bits(min(busy, 1)))
 }
 
 // status never rests again after an exchange, since other coordinators' checks would keep it awake.
 func (v *standIn) status() beat.Status {
 	exchanges := v.exchanges.Load()
-	return beat.Status{Run: v.run, PassKey: v.passKey, Key: v.public, Clock: now(), Busy: v.busy(), Exchanges: exchanges, Resting: exchanges == 0}
+	return beat.Status{
+		Run: v.run, PassKey: v.passKey, Key: v.public, Clock: now(),
+		Busy: v.busy(), Exchanges: exchanges, Refused: v.refused.Load(), Resting: exchanges == 0,
+	}
 }
 
 // measure returns the report of a prover's exchange.
