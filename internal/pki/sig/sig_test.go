@@ -175,6 +175,29 @@ func BenchmarkCheck(b *testing.B) {
 	}
 }
 
+// BenchmarkShared checks the 40 carried reports of eight checks, of which so many share each signature.
+func BenchmarkShared(b *testing.B) {
+	key, _ := newKey(b, 0)
+	var signatures [40][Size]byte
+	for i := range signatures {
+		signatures[i] = NewSigner(key).Sign([]byte{byte(i)})
+	}
+	for _, together := range []int{1, 2, 4, 8} {
+		b.Run(fmt.Sprint(together), func(b *testing.B) {
+			var batch Batch
+			_, checker := newKey(b, 0)
+			for b.Loop() {
+				batch.Reset()
+				checker.proven.slots = nil
+				for i := range signatures {
+					batch.AddShared(checker, []byte{byte(i / together)}, signatures[i/together])
+				}
+				batch.Check()
+			}
+		})
+	}
+}
+
 // BenchmarkBatch does a coordinator's work: many signatures by a few keys that it knows.
 func BenchmarkBatch(b *testing.B) {
 	for _, c := range []struct{ size, keys, bad int }{

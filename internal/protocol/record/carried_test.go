@@ -140,6 +140,9 @@ func BenchmarkCarried(b *testing.B) {
 				cases[n].Record.Measurements[5].Report = nil
 			}
 			for b.Loop() {
+				for i, known := range colorado.Verifiers { // or they would remember their signatures
+					colorado.Verifiers[i], _ = record.NewVerifier(known.Listing)
+				}
 				record.Decide(cases...)
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(cases)), "µs/check")

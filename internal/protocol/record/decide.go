@@ -98,7 +98,11 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 		return api.DiscardBadSignature
 	}
 	s.message = terms.AppendSigned(s.message[:0], i, &report)
-	s.batch.Add(c.Verifiers[i].Checker, s.message, report.Signature)
+	if report.Status == wire.Unchecked { // Up to wire.MaxTogether have its signature.
+		s.batch.AddShared(c.Verifiers[i].Checker, s.message, report.Signature)
+	} else {
+		s.batch.Add(c.Verifiers[i].Checker, s.message, report.Signature)
+	}
 	s.reports = append(s.reports, report)
 	return ""
 }
