@@ -38,7 +38,7 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if err != nil {
 		return gathered{}, err
 	}
-	prepared := gathered{Case: record.Case{Record: rec, Region: shape.Region}, shapes: shapes{border: shape}}
+	prepared := gathered{Case: record.Case{Record: rec, Region: shape.Region, Proven: new(record.Proven)}, shapes: shapes{border: shape}}
 	if terms.HasZones() {
 		zones, err := c.zones(ctx, terms.Tenant, catalog.ShapeID(terms.ZonesHash))
 		if err != nil {

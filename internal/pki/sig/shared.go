@@ -49,8 +49,7 @@ func (b *Batch) AddShared(c *Checker, message []byte, signature [Size]byte) int 
 	var buffer [256]byte
 	s := share{checker: c, digest: sha256.Sum256(append(append(buffer[:0], signature[:]...), message...)), index: len(b.good)}
 	if c.proven.has(s.digest) {
-		b.good = append(b.good, true)
-		return s.index
+		return b.AddProven()
 	}
 	if s.first = b.firstOf(&s); s.first == s.index {
 		b.Add(c, message, signature)

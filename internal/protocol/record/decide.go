@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -37,13 +38,23 @@ type Case struct {
 	Zones *region.Zones
 	// Verifiers has an entry for each of the challenge's picks.
 	Verifiers []*Verifier
+	// Proven, if set, spares a case that is decided again the signatures that were good. Only Health may change in between.
+	Proven *Proven
 }
+
+// Proven has a bit for each pick whose report has a good signature, and for each whose carried answers hold.
+type Proven struct{ signed, answered picks }
+
+type picks uint8
+
+const _ = picks(1 << (api.MaxVerifiers - 1))
 
 // scratch is the working memory of one call of Decide.
 type scratch struct {
 	batch   sig.Batch
 	answers sig.Batch     // that one case's reports carry
 	reports []wire.Report // in the order of batch
+	places  []picks       // of each of those
 	message []byte
 }
 
@@ -56,19 +67,37 @@ func Decide(cases ...Case) {
 	s, _ := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	s.batch.Reset()
-	s.reports = s.reports[:0]
+	s.reports, s.places = s.reports[:0], s.places[:0]
 	for _, c := range cases {
 		for i := range c.Record.Measurements {
 			w := &c.Record.Measurements[i]
 			*w = Measurement{Health: w.Health, Report: w.Report, Discard: s.screen(c, i)}
 		}
 	}
-	signed, reports := s.batch.Check(), s.reports
+	signed, reports, places := s.batch.Check(), s.reports, s.places
 	for _, c := range cases {
 		own := c.screened()
-		c.judge(reports[:own], signed[:own], s.answersHold(&c.Record.Challenge, reports[:own], signed[:own]))
-		signed, reports = signed[own:], reports[own:]
+		c.judge(reports[:own], signed[:own], s.prove(c, reports[:own], signed[:own], places[:own]))
+		signed, reports, places = signed[own:], reports[own:], places[own:]
 	}
+}
+
+// prove notes what has been proven of a case's screened reports, and reports whether the answers that they carry hold.
+func (s *scratch) prove(c Case, reports []wire.Report, signed []bool, places []picks) (answersHold bool) {
+	proven, carrying := cmp.Or(c.Proven, &Proven{}), picks(0)
+	for i, place := range places {
+		if !signed[i] {
+			continue
+		}
+		if proven.signed |= place; reports[i].Status == wire.Unchecked {
+			carrying |= place
+		}
+	}
+	if carrying&^proven.answered != 0 && !s.answersHold(&c.Record.Challenge, reports, signed) {
+		return false
+	}
+	proven.answered |= carrying
+	return true
 }
 
 // screened counts the case's reports whose signatures were queued.
@@ -98,12 +127,16 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 		return api.DiscardBadSignature
 	}
 	s.message = terms.AppendSigned(s.message[:0], i, &report)
-	if report.Status == wire.Unchecked { // Up to wire.MaxTogether have its signature.
+	place := picks(1) << i
+	switch {
+	case c.Proven != nil && c.Proven.signed&place != 0:
+		s.batch.AddProven()
+	case report.Status == wire.Unchecked: // Up to wire.MaxTogether have its signature.
 		s.batch.AddShared(c.Verifiers[i].Checker, s.message, report.Signature)
-	} else {
+	default:
 		s.batch.Add(c.Verifiers[i].Checker, s.message, report.Signature)
 	}
-	s.reports = append(s.reports, report)
+	s.reports, s.places = append(s.reports, report), append(s.places, place)
 	return ""
 }
 
