@@ -15,6 +15,8 @@ const (
 	// A route may be detour times as long as straight fibre, and take lagSlack more.
 	detour   = 3
 	lagSlack = 30 * time.Millisecond
+	// One that did not lag is looked at again after clearedFor, or once its lag has grown by lagNoise.
+	clearedFor, lagNoise = time.Second, 3 * time.Millisecond
 )
 
 // A Verifier is one of the fleet, as a coordinator sees it now.
@@ -34,7 +36,7 @@ type Verifier struct {
 func Look(now time.Time, fleet []Verifier, speed float64, changed func(i int, lapse Lapse)) {
 	penalties := make([]time.Duration, 0, len(fleet))
 	for _, v := range fleet {
-		v.Score.see(now, sighting{v.Status, v.Up}, v.lags(fleet, speed))
+		v.Score.see(now, sighting{v.Status, v.Up}, v.lagsAt(now, fleet, speed))
 		if v.Up {
 			penalties = append(penalties, v.Score.penaltyAt(now))
 		}
@@ -49,6 +51,17 @@ func Look(now time.Time, fleet []Verifier, speed float64, changed func(i int, la
 			changed(i, "")
 		}
 	}
+}
+
+// lagsAt is lags, and spares most of its searches. A large fleet has hundreds that are far away, and their lags seldom change.
+func (v *Verifier) lagsAt(now time.Time, fleet []Verifier, speed float64) bool {
+	if s := v.Score; v.Lag > s.clearedLag+lagNoise || now.Sub(s.clearedAt) >= clearedFor {
+		if v.lags(fleet, speed) {
+			return true
+		}
+		s.clearedLag, s.clearedAt = v.Lag, now
+	}
+	return false
 }
 
 // lags reports whether a call would reach v sooner by way of another verifier. So one that is merely far away does not lag.

@@ -78,6 +78,25 @@ func TestASlowLinkIsALapseButDistanceIsNot(t *testing.T) {
 	assert.Less(t, f.avoidedFor(), 6*time.Second, "a fault that lasts is one lapse")
 }
 
+func TestALagIsFoundAtOnceIfItGrowsAndSoonIfTheOthersShrink(t *testing.T) {
+	f := newFleet()
+	f.pass(outlier.LookEvery)
+	f.all[0].Lag = 80 * time.Millisecond
+	f.pass(outlier.LookEvery)
+	assert.True(t, f.all[0].Score.Suspect())
+
+	f = newFleet()
+	for i := range f.all {
+		f.all[i].Lag = 80 * time.Millisecond
+	}
+	f.pass(time.Minute)
+	for i := range f.all[1:] {
+		f.all[i+1].Lag = 20 * time.Millisecond
+	}
+	f.pass(time.Second)
+	assert.Equal(t, map[int]outlier.Lapse{0: outlier.Lagging}, f.lapses)
+}
+
 func TestManyLateReportsAreALapse(t *testing.T) {
 	f := newFleet()
 	for i, counted := range []int{4, 40} {

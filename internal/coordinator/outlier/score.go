@@ -49,6 +49,9 @@ type Score struct {
 	penalty   time.Duration
 	countedAt time.Time
 	triedAt   time.Time
+	// It was last found not to lag with that lag, at that time.
+	clearedLag time.Duration
+	clearedAt  time.Time
 }
 
 type sighting struct {

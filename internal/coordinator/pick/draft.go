@@ -29,6 +29,7 @@ type draft struct {
 	// Scratch space.
 	trial    set
 	promises []float32
+	answers  []uint8 // by index in the fleet, for among
 
 	// urgency multiplies the pay for new arcs.
 	urgency float32
@@ -41,7 +42,7 @@ func quorumOf(policy api.Policy) int { return max(policy.MinVerifiers, api.MinVe
 func (d *draft) reset(policy api.Policy, load Load) {
 	*d = draft{
 		Picker: d.Picker, needs: needsOf(policy), quorum: quorumOf(policy), load: load, prepared: d.prepared, busiest: 1e-6, salt: d.random(),
-		metroKm: d.metroKm[:0], threats: d.threats[:0], trial: d.trial, promises: d.promises, planLoad: d.planLoad, urgency: 1,
+		metroKm: d.metroKm[:0], threats: d.threats[:0], trial: d.trial, promises: d.promises, answers: d.answers, planLoad: d.planLoad, urgency: 1,
 		set: set{chosen: d.chosen[:0], holds: d.holds[:0], farthestKm: freeKm},
 	}
 }

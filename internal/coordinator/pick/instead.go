@@ -28,8 +28,17 @@ func (p *Picker) among(
 ) (choices []Choice, asGood bool) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
+	// A search asks about each several times, and an answer may take a lock.
+	const unasked, yes, no = 0, 1, 2
+	d.answers = slices.Grow(d.answers[:0], len(p.byIndex))[:len(p.byIndex)]
+	clear(d.answers)
 	narrowed := func(i int) (float64, bool) {
-		if !allowed(i) {
+		if d.answers[i] == unasked {
+			if d.answers[i] = no; allowed(i) {
+				d.answers[i] = yes
+			}
+		}
+		if d.answers[i] == no {
 			return 0, false
 		}
 		return load(i)
@@ -41,17 +50,17 @@ func (p *Picker) among(
 	if d.assemble(hint, policy, narrowed) != nil || !d.canAnchor() {
 		return nil, false
 	}
-	choices = d.choices()
-	return choices, d.chanceOf(choices, hint, policy, load) >= d.chanceOf(given, hint, policy, load)-asWell
+	choices, d.load = d.choices(), load
+	return choices, d.chanceOf(choices) >= d.chanceOf(given)-asWell
 }
 
-// chanceOf estimates the chance that a set confirms the prover, in percentage points. It leaves out a term that is the same
+// chanceOf estimates the chance that a set confirms the draft's prover, in percentage points. It leaves out a term that is the same
 // for all sets, so only differences have a meaning.
-func (d *draft) chanceOf(choices []Choice, hint *geo.Point, policy api.Policy, load Load) (points float32) {
+func (d *draft) chanceOf(choices []Choice) (points float32) {
 	has := func(v *member) bool {
 		return slices.ContainsFunc(choices, func(c Choice) bool { return c.Index == v.index })
 	}
-	if !d.begin(hint, policy, load) {
+	if len(d.threats) == 0 {
 		var used []*member
 		for _, s := range d.fitting((*lazy.Value[plan]).Get).slots {
 			if i := slices.IndexFunc(s, func(v standIn) bool { return has(v.member) && !slices.Contains(used, v.member) }); i >= 0 {
@@ -60,10 +69,14 @@ func (d *draft) chanceOf(choices []Choice, hint *geo.Point, policy api.Policy, l
 		}
 		return points
 	}
-	for _, v := range d.members {
-		if has(v) {
-			d.add(v)
-		}
+	members := make([]*member, 0, api.MaxVerifiers)
+	for _, c := range choices {
+		members = append(members, d.byIndex[c.Index])
+	}
+	slices.SortFunc(members, func(a, b *member) int { return a.index - b.index }) // The last of a metro counts for less.
+	d.empty(&d.set)
+	for _, v := range members {
+		d.add(v)
 	}
 	// Provers on slower links are fewer, but they count too.
 	const slowerWeight = 0.1

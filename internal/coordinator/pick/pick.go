@@ -52,7 +52,8 @@ type Picker struct {
 	metros   []metro // nearest to the centre first
 	// members has those of all the metros, in that order, and anchors those whose discs could fit inside the region.
 	members, anchors []*member
-	centreKm         []float32 // to each verifier, by its index in the fleet
+	byIndex          []*member // in the fleet
+	centreKm         []float32 // to each verifier, likewise
 	// The first nearMetros may help a proof, and face nearFaces.
 	nearMetros int
 	nearFaces  approx.Compass
@@ -89,9 +90,9 @@ func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 			p.members = append(p.members, &m.members[i])
 		}
 	}
-	p.centreKm = make([]float32, len(fleet))
+	p.byIndex, p.centreKm = make([]*member, len(fleet)), make([]float32, len(fleet))
 	for _, v := range p.members {
-		p.centreKm[v.index] = v.at.Km(p.centre)
+		p.byIndex[v.index], p.centreKm[v.index] = v, v.at.Km(p.centre)
 	}
 	p.anchors = slices.DeleteFunc(slices.Clone(p.members), func(v *member) bool { return v.depthKm <= v.errorKm })
 	p.drafts.New = func() any { return &draft{Picker: p} }

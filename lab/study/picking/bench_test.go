@@ -81,3 +81,27 @@ func fleet(tb testing.TB, name string) []world.Verifier {
 	require.NoError(tb, err)
 	return verifiers
 }
+
+// BenchmarkReplace is what a pick costs besides when its set has a suspect, or a verifier that is full.
+func BenchmarkReplace(b *testing.B) {
+	picker, r := pickerFor(b, "planned", "US-OH")
+	draw, rng := provers("US-OH", r), rand.New(rand.NewPCG(1, 1))
+	load := func(i int) (float64, bool) { return 0.6 + 0.03*float64(i%7), true }
+	var hints [300]geo.Point
+	var given [len(hints)][]pick.Choice
+	for i := range hints {
+		var err error
+		hints[i] = draw(rng)
+		given[i], err = picker.Choose(&hints[i], api.Policy{}, load)
+		require.NoError(b, err)
+	}
+	asked := 0
+	for i := 0; b.Loop(); i++ {
+		set := given[i%len(hints)]
+		picker.Instead(set, &hints[i%len(hints)], api.Policy{}, load, func(v int) bool {
+			asked++
+			return v != set[0].Index
+		})
+	}
+	b.ReportMetric(float64(asked)/float64(b.N), "questions/op")
+}
