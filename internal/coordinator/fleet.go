@@ -58,7 +58,8 @@ type fleet struct {
 	revision   uint64
 	speed      float64
 	candidates []candidate
-	indexes    map[string]int // of each, by name
+	indexes    map[string]int                  // of each, by name
+	listings   map[challenge.ListingID]*listed // theirs, which are found here with fewer misses of the cache
 }
 
 // plan is what a fleet has worked out for one version of a region.
@@ -76,6 +77,11 @@ var errUnknownListing = errors.New("the catalog does not have the listing")
 
 // listing returns the listing with that id, or errUnknownListing.
 func (c *Coordinator) listing(snapshot *catalog.Snapshot, id challenge.ListingID) (*listed, error) {
+	if f := c.fleet.Load(); f != nil {
+		if known := f.listings[id]; known != nil {
+			return known, nil
+		}
+	}
 	if known, ok := c.listings.Load(id); ok {
 		return known.(*listed), nil
 	}
@@ -108,7 +114,7 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 	if !ok {
 		return nil, errors.New("the catalog has no settings")
 	}
-	f := &fleet{revision: standing.Revision(snapshot), speed: settings.Speed, indexes: map[string]int{}}
+	f := &fleet{revision: standing.Revision(snapshot), speed: settings.Speed, indexes: map[string]int{}, listings: map[challenge.ListingID]*listed{}}
 	odd := enrol.OddListings(snapshot)
 	for _, v := range catalog.Verifiers.All(snapshot, "") {
 		if standing.Listed(snapshot, v.Listing) != standing.InService {
@@ -122,7 +128,7 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.indexes[entry.Verifier] = len(f.candidates)
+		f.indexes[entry.Verifier], f.listings[listing.id] = len(f.candidates), listing
 		f.candidates = append(f.candidates, candidate{listing, c.Reach.Verifier(entry.Verifier), listing.Checker.Key(), v.UDP, v.WebSocket, v.Country})
 	}
 	c.fleet.Store(f)

@@ -77,7 +77,7 @@ func rollOf(p *pending) roster.Roll {
 			w.Health = ""
 		}
 		if mayCount(w) || p.withheld(i) && p.resting(i) {
-			callees = append(callees, roster.Callee{Name: pick.Verifier, AskBegan: ask})
+			callees = append(callees, roster.Callee{Name: pick.Verifier, Verifier: p.listings[i].member, AskBegan: ask})
 		}
 	}
 	return roster.Roll{Challenge: rec.Challenge.ID, Callees: callees, Tell: p.roll.post}

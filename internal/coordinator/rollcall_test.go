@@ -213,7 +213,7 @@ func TestAStallVoidsAReportUnlessItsExchangeIsKnownToBeLater(t *testing.T) {
 			submission := r.measure()
 			r.roster.verifiers["den-1"].health = api.DiscardPaused
 			r.Roster = heldRolls{r.roster, func(roll roster.Roll) {
-				assert.Contains(t, roll.Callees, roster.Callee{Name: "den-1", AskBegan: true})
+				assert.Contains(t, roll.Callees, roster.Callee{Name: "den-1", Verifier: r.roster.Verifier("den-1"), AskBegan: true})
 				roll.Tell(roster.Attendance{Exchanges: []roster.Exchange{{Verifier: "den-1", Began: began}}})
 			}}
 			assert.Equal(t, want, reasonOf(r.submit(submission), "den-1"))

@@ -34,6 +34,8 @@ type Roll struct {
 // A Callee is a verifier in a Roll.
 type Callee struct {
 	Name string
+	// Verifier, if set, is the roster's of that name, and spares looking it up.
+	Verifier Verifier
 	// AskBegan also asks it when the challenge's exchange began. Only a datagram can.
 	AskBegan bool
 }
@@ -101,21 +103,25 @@ func (r *Roster) RollCall(names []string, done func(silent []string, err error))
 func (r *Roster) newRoll(of Roll) *roll {
 	call := &roll{challenge: of.Challenge, seats: make([]seat, len(of.Callees)), left: len(of.Callees), lateAt: never, tell: of.Tell}
 	for i, callee := range of.Callees {
-		call.seats[i] = seat{roll: call, member: r.Member(callee.Name), asksBegan: callee.AskBegan}
+		m, known := callee.Verifier.(*Member)
+		if !known {
+			m = r.Member(callee.Name)
+		}
+		call.seats[i] = seat{roll: call, member: m, asksBegan: callee.AskBegan}
 	}
 	return call
 }
 
 func (r *Roster) begin(rolls []Roll, byDatagram func(*Member) bool) {
-	calls := make([]*roll, len(rolls))
+	calls, seats := make([]*roll, len(rolls)), 0
 	for i, roll := range rolls {
-		calls[i] = r.newRoll(roll)
+		calls[i], seats = r.newRoll(roll), seats+len(roll.Callees)
 	}
 	r.mu.Lock()
 	defer r.unlockAndSend()
 	now := r.now()
 	r.batches++
-	r.outbox = make([]datagram, 0, api.MaxVerifiers)
+	r.outbox = make([]datagram, 0, min(seats, len(r.members)))
 	for _, call := range calls {
 		call.began = now
 		if call.left == 0 {

@@ -5,6 +5,7 @@ package quickjson
 //go:generate go run ./generate generated.go
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"io"
@@ -21,8 +22,11 @@ import (
 // Write is json.MarshalWrite. The options must not change how a valid value is written.
 func Write(out io.Writer, value any, options ...json.Options) error {
 	const usualSize = 4 << 10
-	scratch := buffers.Get()
-	defer buffers.Put(scratch)
+	scratch, isBuffer := out.(*bytes.Buffer) // whose own spare room then serves
+	if !isBuffer {
+		scratch = buffers.Get()
+		defer buffers.Put(scratch)
+	}
 	scratch.Grow(usualSize)
 	if w := (writer{b: scratch.AvailableBuffer()}); w.known(value) && !w.declined {
 		_, err := out.Write(w.b)
