@@ -51,6 +51,7 @@ func TestLongWaitsAreSeen(t *testing.T) {
 	for range 4 {
 		spinning.Go(func() {
 			for ctx.Err() == nil {
+				Used()
 			}
 		})
 	}
