@@ -399,7 +399,7 @@ paths:
       summary: What is new since a cursor
       description: >-
         The claims of the verdicts of the API key's regions, and the erasures that may concern them. Store a page, and then its cursor.
-        It is compressed if Accept-Encoding has gzip.
+        It is compressed if Accept-Encoding has zstd, which is quicker, or gzip.
       security: [{apiKey: [feed]}]
       parameters:
         - {name: cursor, in: query, schema: {type: string}, description: An earlier page's. Another feed's is refused. Without it the feed starts at the first verdict and the first erasure.}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
@@ -188,16 +189,27 @@ func encode(in any) ([]byte, error) {
 // mostReserved bounds the memory that is taken on the word of an answer's Content-Length.
 const mostReserved = 4 << 20
 
+// mostWindow is the most memory that RFC 9659 lets zstd need.
+const mostWindow = 8 << 20
+
 func decode(response *http.Response, out any) error {
 	buffer := buffers.Get()
 	defer buffers.Put(buffer)
 	buffer.Grow(int(min(max(response.ContentLength, 0), mostReserved)) + bytes.MinRead)
 	var answer io.Reader = response.Body
-	if response.Header.Get("Content-Encoding") == "gzip" {
+	switch response.Header.Get("Content-Encoding") {
+	case "gzip":
 		unpacked, err := gzip.NewReader(answer)
 		if err != nil {
 			return err
 		}
+		answer = unpacked
+	case "zstd":
+		unpacked, err := zstd.NewReader(answer, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(mostWindow))
+		if err != nil {
+			return err
+		}
+		defer unpacked.Close()
 		answer = unpacked
 	}
 	if _, err := buffer.ReadFrom(answer); err != nil {
@@ -221,6 +233,8 @@ func decode(response *http.Response, out any) error {
 	case *[]byte:
 		*out = bytes.Clone(body)
 		return nil
+	case *api.Challenge, *api.Verdict, *api.AuditPage, *api.FeedPage:
+		return quickjson.Unmarshal(body, out)
 	default:
 		return json.Unmarshal(body, out)
 	}

@@ -4,14 +4,9 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"runtime"
 	"strconv"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"regioncheck/api"
-	"regioncheck/internal/base/parallel"
 )
 
 // Feed returns the next page of the tenant's verdicts and erasures. It needs the scope feed.
@@ -23,23 +18,13 @@ func (c *Client) Feed(ctx context.Context, query api.FeedQuery) (*api.FeedPage, 
 	if query.Limit != 0 {
 		values.Set("limit", strconv.Itoa(query.Limit))
 	}
-	var page struct {
-		api.FeedPage
-		Encoded []jsontext.Value `json:"verdicts"` // so that all cores can decode them
-	}
-	header := c.headerFor(ctx, http.MethodGet).Clone()
-	header.Set("Accept-Encoding", "gzip")
-	err := c.send(ctx, false, request{method: http.MethodGet, url: "/v1/feed?" + values.Encode(), header: header, out: &page, timeout: callTimeout + query.Wait})
+	page, header := new(api.FeedPage), c.headerFor(ctx, http.MethodGet).Clone()
+	header.Set("Accept-Encoding", "zstd, gzip")
+	err := c.send(ctx, false, request{method: http.MethodGet, url: "/v1/feed?" + values.Encode(), header: header, out: page, timeout: callTimeout + query.Wait})
 	if err != nil {
 		return nil, err
 	}
-	decoded := page.FeedPage
-	decoded.Verdicts = make([]api.FeedVerdict, len(page.Encoded))
-	err = parallel.Try(runtime.GOMAXPROCS(0), decoded.Verdicts, func(i int, v *api.FeedVerdict) error { return json.Unmarshal(page.Encoded[i], v) })
-	if err != nil {
-		return nil, err
-	}
-	return &decoded, nil
+	return page, nil
 }
 
 // FeedVerdict returns one of the feed's verdicts with its token and evidence.

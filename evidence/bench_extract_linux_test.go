@@ -87,7 +87,7 @@ func BenchmarkExtract(b *testing.B) {
 	})
 }
 
-// BenchmarkCompare times `regioncheck audit compare` and `audit feed` on a real cluster, whose log has copies of one check with
+// BenchmarkCompare times `regioncheck audit compare` and `audit feed`, and one reader of signed pages, on a real cluster, whose log has copies of one check with
 // a device. It needs -benchtime 1x.
 func BenchmarkCompare(b *testing.B) {
 	lab := labtest.Start(b, sandbox.Config{Coordinators: 1, Replicas: 1, Slow: 1})
@@ -123,6 +123,14 @@ func BenchmarkCompare(b *testing.B) {
 			var lines lineCounter
 			run(b, key.Secret, &lines, "audit", "feed", "--cursor", filepath.Join(b.TempDir(), "cursor"))
 			require.EqualValues(b, *logSize/10*9, lines)
+		})
+		b.Run("list", func(b *testing.B) {
+			read, service := 0, lab.As(lab.APIKeys[sandbox.Tenant])
+			for page := (&api.AuditPage{More: true}); page.More && read < 100_000; read += len(page.Verdicts) {
+				page, err = service.Audit(b.Context(), api.AuditQuery{After: page.Next, Limit: api.MaxAuditLimit})
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(read)/b.Elapsed().Seconds(), "verdicts/s")
 		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/pki/keyfile"
+	"regioncheck/internal/protocol/quickjson"
 )
 
 func (a *app) auditFeedCommand() *cobra.Command {
@@ -115,9 +116,10 @@ func encodeFeed(lines *bytes.Buffer, page *api.FeedPage) error {
 		}
 	}
 	for i := range page.Verdicts {
-		if err := json.MarshalEncode(encoder, &page.Verdicts[i]); err != nil {
+		if err := quickjson.Write(lines, &page.Verdicts[i]); err != nil {
 			return err
 		}
+		lines.WriteByte('\n')
 	}
 	return nil
 }

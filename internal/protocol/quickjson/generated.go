@@ -35,6 +35,21 @@ func (w *writer) known(value any) bool {
 			return false
 		}
 		w.writeSubmission(v)
+	case *api.AuditPage:
+		if v == nil {
+			return false
+		}
+		w.writeAuditPage(v)
+	case *api.FeedPage:
+		if v == nil {
+			return false
+		}
+		w.writeFeedPage(v)
+	case *api.FeedVerdict:
+		if v == nil {
+			return false
+		}
+		w.writeFeedVerdict(v)
 	default:
 		return false
 	}
@@ -63,6 +78,16 @@ func (r *reader) known(value any) bool {
 			return true
 		}
 		*v = api.Verdict{}
+	case *api.AuditPage:
+		if r.readAuditPage(v); r.ended() {
+			return true
+		}
+		*v = api.AuditPage{}
+	case *api.FeedPage:
+		if r.readFeedPage(v); r.ended() {
+			return true
+		}
+		*v = api.FeedPage{}
 	}
 	return false
 }
@@ -253,7 +278,7 @@ func (w *writer) writeVerdict(v *api.Verdict) {
 	w.text(string(v.Token))
 	if v.Evidence != nil {
 		w.raw(`,"evidence":`)
-		w.other(&(*v.Evidence))
+		w.writeEvidence(&(*v.Evidence))
 	}
 	if v.Redacted != nil {
 		w.raw(`,"redacted":`)
@@ -543,6 +568,68 @@ func (w *writer) writeSubmission(v *api.Submission) {
 	if v.WithEvidence {
 		w.raw(`,"with_evidence":`)
 		w.flag(v.WithEvidence)
+	}
+	w.end(began, `{}`)
+}
+
+func (w *writer) writeAuditPage(v *api.AuditPage) {
+	began := len(w.b)
+	w.raw(`,"verdicts":`)
+	{
+		began := len(w.b)
+		for i := range v.Verdicts {
+			w.raw(`,`)
+			w.writeVerdict(&v.Verdicts[i])
+		}
+		w.end(began, `[]`)
+	}
+	w.raw(`,"next":`)
+	w.unsigned(uint64(v.Next))
+	w.raw(`,"more":`)
+	w.flag(v.More)
+	w.end(began, `{}`)
+}
+
+func (w *writer) writeFeedPage(v *api.FeedPage) {
+	began := len(w.b)
+	w.raw(`,"erasures":`)
+	{
+		began := len(w.b)
+		for i := range v.Erasures {
+			w.raw(`,`)
+			w.writeFeedErasure(&v.Erasures[i])
+		}
+		w.end(began, `[]`)
+	}
+	w.raw(`,"verdicts":`)
+	{
+		began := len(w.b)
+		for i := range v.Verdicts {
+			w.raw(`,`)
+			w.writeFeedVerdict(&v.Verdicts[i])
+		}
+		w.end(began, `[]`)
+	}
+	w.raw(`,"cursor":`)
+	w.text(string(v.Cursor))
+	w.raw(`,"more":`)
+	w.flag(v.More)
+	w.end(began, `{}`)
+}
+
+func (w *writer) writeFeedVerdict(v *api.FeedVerdict) {
+	began := len(w.b)
+	if v.SubjectRef != "" {
+		w.raw(`,"subject_ref":`)
+		w.text(string(v.SubjectRef))
+	}
+	if v.Claims != nil {
+		w.raw(`,"claims":`)
+		w.writeClaims(&(*v.Claims))
+	}
+	if v.Redacted != nil {
+		w.raw(`,"redacted":`)
+		w.writeVerdict(&(*v.Redacted))
 	}
 	w.end(began, `{}`)
 }
@@ -868,6 +955,65 @@ func (r *reader) readVerdict(v *api.Verdict) {
 	}
 }
 
+func (r *reader) readAuditPage(v *api.AuditPage) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "verdicts":
+			r.once(&given, 1<<0)
+			items := make([]api.Verdict, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Verdict
+				r.readVerdict(&item)
+				items = append(items, item)
+			}
+			v.Verdicts = append([]api.Verdict{}, items...)
+		case "next":
+			r.once(&given, 1<<1)
+			v.Next = r.unsigned()
+		case "more":
+			r.once(&given, 1<<2)
+			v.More = r.flag()
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readFeedPage(v *api.FeedPage) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "erasures":
+			r.once(&given, 1<<0)
+			items := make([]api.FeedErasure, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.FeedErasure
+				r.readFeedErasure(&item)
+				items = append(items, item)
+			}
+			v.Erasures = append([]api.FeedErasure{}, items...)
+		case "verdicts":
+			r.once(&given, 1<<1)
+			items := make([]api.FeedVerdict, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.FeedVerdict
+				r.readFeedVerdict(&item)
+				items = append(items, item)
+			}
+			v.Verdicts = append([]api.FeedVerdict{}, items...)
+		case "cursor":
+			r.once(&given, 1<<2)
+			v.Cursor = string(r.text())
+		case "more":
+			r.once(&given, 1<<3)
+			v.More = r.flag()
+		default:
+			r.require(false)
+		}
+	}
+}
+
 func (w *writer) writeTarget(v *api.Target) {
 	began := len(w.b)
 	w.raw(`,"id":`)
@@ -995,6 +1141,22 @@ func (w *writer) writeRecheck(v *api.Recheck) {
 	w.end(began, `{}`)
 }
 
+func (w *writer) writeEvidence(v *api.Evidence) {
+	began := len(w.b)
+	w.raw(`,"measurements":`)
+	{
+		began := len(w.b)
+		for i := range v.Measurements {
+			w.raw(`,`)
+			w.writeMeasurement(&v.Measurements[i])
+		}
+		w.end(began, `[]`)
+	}
+	w.raw(`,"record":`)
+	w.bytes(v.Record)
+	w.end(began, `{}`)
+}
+
 func (w *writer) writePoint(v *api.Point) {
 	began := len(w.b)
 	w.raw(`,"lat":`)
@@ -1072,6 +1234,27 @@ func (w *writer) writeFirstLook(v *api.FirstLook) {
 			w.bytes(v.Reports[i])
 		}
 		w.end(began, `[]`)
+	}
+	w.end(began, `{}`)
+}
+
+func (w *writer) writeFeedErasure(v *api.FeedErasure) {
+	began := len(w.b)
+	w.raw(`,"id":`)
+	w.text(string(v.ID))
+	w.raw(`,"subject_ref":`)
+	w.text(string(v.SubjectRef))
+	w.raw(`,"up_to":`)
+	w.unsigned(uint64(v.UpTo))
+	w.raw(`,"at":`)
+	w.time(v.At)
+	if v.LostUpTo != 0 {
+		w.raw(`,"lost_up_to":`)
+		w.unsigned(uint64(v.LostUpTo))
+	}
+	if v.KeptFromMs != 0 {
+		w.raw(`,"kept_from_ms":`)
+		w.whole(int64(v.KeptFromMs))
 	}
 	w.end(began, `{}`)
 }
@@ -1376,6 +1559,55 @@ func (r *reader) readRedaction(v *api.Redaction) {
 	}
 }
 
+func (r *reader) readFeedErasure(v *api.FeedErasure) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "id":
+			r.once(&given, 1<<0)
+			v.ID = string(r.text())
+		case "subject_ref":
+			r.once(&given, 1<<1)
+			v.SubjectRef = string(r.text())
+		case "up_to":
+			r.once(&given, 1<<2)
+			v.UpTo = r.unsigned()
+		case "at":
+			r.once(&given, 1<<3)
+			r.time(&v.At)
+		case "lost_up_to":
+			r.once(&given, 1<<4)
+			v.LostUpTo = r.unsigned()
+		case "kept_from_ms":
+			r.once(&given, 1<<5)
+			v.KeptFromMs = r.whole(64)
+		default:
+			r.require(false)
+		}
+	}
+}
+
+func (r *reader) readFeedVerdict(v *api.FeedVerdict) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "subject_ref":
+			r.once(&given, 1<<0)
+			v.SubjectRef = string(r.text())
+		case "claims":
+			r.once(&given, 1<<1)
+			v.Claims = new(api.Claims)
+			r.readClaims(&(*v.Claims))
+		case "redacted":
+			r.once(&given, 1<<2)
+			v.Redacted = new(api.Verdict)
+			r.readVerdict(&(*v.Redacted))
+		default:
+			r.require(false)
+		}
+	}
+}
+
 func (w *writer) writeOrigin(v *api.Origin) {
 	began := len(w.b)
 	w.raw(`,"challenge":`)
@@ -1397,6 +1629,41 @@ func (w *writer) writeOrigin(v *api.Origin) {
 	if v.DeviceAgeSeconds != 0 {
 		w.raw(`,"device_age_seconds":`)
 		w.whole(int64(v.DeviceAgeSeconds))
+	}
+	w.end(began, `{}`)
+}
+
+func (w *writer) writeMeasurement(v *api.Measurement) {
+	began := len(w.b)
+	w.raw(`,"verifier":`)
+	w.text(string(v.Verifier))
+	w.raw(`,"listing":`)
+	w.text(string(v.Listing))
+	w.raw(`,"counted":`)
+	w.flag(v.Counted)
+	if v.Reason != "" {
+		w.raw(`,"reason":`)
+		w.text(string(v.Reason))
+	}
+	if v.RTTMicros != 0 {
+		w.raw(`,"rtt_us":`)
+		w.whole(int64(v.RTTMicros))
+	}
+	if v.RadiusKm != 0 {
+		w.raw(`,"radius_km":`)
+		w.number(v.RadiusKm)
+	}
+	if v.Address != "" {
+		w.raw(`,"address":`)
+		w.text(string(v.Address))
+	}
+	if v.TCPMicros != 0 {
+		w.raw(`,"tcp_us":`)
+		w.whole(int64(v.TCPMicros))
+	}
+	if v.Report != nil {
+		w.raw(`,"report":`)
+		w.bytes(v.Report)
 	}
 	w.end(began, `{}`)
 }
@@ -1468,6 +1735,175 @@ func (r *reader) readMeasurement(v *api.Measurement) {
 	}
 }
 
+func (r *reader) readClaims(v *api.Claims) {
+	var given uint64
+	for more := r.begin(`{}`); more; more = r.more(`{}`) {
+		switch string(r.name()) {
+		case "challenge":
+			r.once(&given, 1<<0)
+			v.Challenge = string(r.text())
+		case "tenant":
+			r.once(&given, 1<<1)
+			v.Tenant = string(r.text())
+		case "seq":
+			r.once(&given, 1<<2)
+			v.Seq = r.unsigned()
+		case "region":
+			r.once(&given, 1<<3)
+			v.Region = string(r.text())
+		case "outcome":
+			r.once(&given, 1<<4)
+			v.Outcome = api.Outcome(r.text())
+		case "reason":
+			r.once(&given, 1<<5)
+			v.Reason = api.Reason(r.text())
+		case "rule":
+			r.once(&given, 1<<6)
+			v.Rule = int(r.whole(0))
+		case "proof":
+			r.once(&given, 1<<7)
+			v.Proof = api.Proof(r.text())
+		case "data":
+			r.once(&given, 1<<8)
+			v.Data = string(r.text())
+		case "waived":
+			r.once(&given, 1<<9)
+			items := make([]api.Waiver, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Waiver
+				item = api.Waiver(r.text())
+				items = append(items, item)
+			}
+			v.Waived = append([]api.Waiver{}, items...)
+		case "within":
+			r.once(&given, 1<<10)
+			v.Within = new(api.Circle)
+			r.readCircle(&(*v.Within))
+		case "max_km_outside":
+			r.once(&given, 1<<11)
+			v.MaxKmOutside = new(float64)
+			(*v.MaxKmOutside) = r.number()
+		case "min_km_inside":
+			r.once(&given, 1<<12)
+			v.MinKmInside = new(float64)
+			(*v.MinKmInside) = r.number()
+		case "addresses":
+			r.once(&given, 1<<13)
+			items := make([]string, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item string
+				item = string(r.text())
+				items = append(items, item)
+			}
+			v.Addresses = append([]string{}, items...)
+		case "tcp_gap_ms":
+			r.once(&given, 1<<14)
+			v.TCPGapMs = new(float64)
+			(*v.TCPGapMs) = r.number()
+		case "anchored":
+			r.once(&given, 1<<15)
+			v.Anchored = r.flag()
+		case "decision":
+			r.once(&given, 1<<16)
+			v.Decision = api.Decision(r.text())
+		case "doubt":
+			r.once(&given, 1<<17)
+			v.Doubt = api.Doubt(r.text())
+		case "doubts":
+			r.once(&given, 1<<18)
+			items := make([]api.Doubt, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Doubt
+				item = api.Doubt(r.text())
+				items = append(items, item)
+			}
+			v.Doubts = append([]api.Doubt{}, items...)
+		case "near_km":
+			r.once(&given, 1<<19)
+			v.NearKm = new(float64)
+			(*v.NearKm) = r.number()
+		case "device":
+			r.once(&given, 1<<20)
+			v.Device = new(api.StatedDevice)
+			r.readStatedDevice(&(*v.Device))
+		case "reference":
+			r.once(&given, 1<<21)
+			v.Reference = api.Reference(r.text())
+		case "trigger":
+			r.once(&given, 1<<22)
+			v.Trigger = api.Trigger(r.text())
+		case "network":
+			r.once(&given, 1<<23)
+			v.Network = api.Network(r.text())
+		case "patience_ms":
+			r.once(&given, 1<<24)
+			v.PatienceMs = int(r.whole(0))
+		case "max_tcp_gap_ms":
+			r.once(&given, 1<<25)
+			v.MaxTCPGapMs = int(r.whole(0))
+		case "zones":
+			r.once(&given, 1<<26)
+			v.Zones = new(api.ZoneFinding)
+			r.readZoneFinding(&(*v.Zones))
+		case "travel":
+			r.once(&given, 1<<27)
+			v.Travel = new(api.Travel)
+			r.readTravel(&(*v.Travel))
+		case "recheck":
+			r.once(&given, 1<<28)
+			r.readRecheck(&v.Recheck)
+		case "life_seconds":
+			r.once(&given, 1<<29)
+			v.LifeSeconds = new(int64)
+			(*v.LifeSeconds) = r.whole(64)
+		case "iss":
+			r.once(&given, 1<<30)
+			v.Issuer = string(r.text())
+		case "sub":
+			r.once(&given, 1<<31)
+			v.Subject = string(r.text())
+		case "subject_key":
+			r.once(&given, 1<<32)
+			v.SubjectKey = string(r.text())
+		case "context":
+			r.once(&given, 1<<33)
+			v.Context = string(r.text())
+		case "iat":
+			r.once(&given, 1<<34)
+			v.IssuedAt = r.whole(64)
+		case "exp":
+			r.once(&given, 1<<35)
+			v.Expires = r.whole(64)
+		case "saved_ms":
+			r.once(&given, 1<<36)
+			v.SavedMs = r.whole(64)
+		case "region_hash":
+			r.once(&given, 1<<37)
+			v.RegionHash = string(r.text())
+		case "policy":
+			r.once(&given, 1<<38)
+			r.readPolicy(&v.Policy)
+		case "speed":
+			r.once(&given, 1<<39)
+			v.Speed = r.number()
+		case "picked":
+			r.once(&given, 1<<40)
+			v.Picked = int(r.whole(0))
+		case "counted":
+			r.once(&given, 1<<41)
+			v.Counted = int(r.whole(0))
+		case "evidence_hash":
+			r.once(&given, 1<<42)
+			v.EvidenceHash = string(r.text())
+		case "chain":
+			r.once(&given, 1<<43)
+			v.Chain = string(r.text())
+		default:
+			r.require(false)
+		}
+	}
+}
+
 // These stop the build when a type has changed.
 var (
 	_ = struct {
@@ -1493,6 +1929,11 @@ var (
 		Prepared      []string
 		After         *api.FirstLook
 	}(api.Ask{}) // If this fails, run: go generate ./internal/protocol/quickjson
+	_ = struct {
+		Verdicts []api.Verdict
+		Next     uint64
+		More     bool
+	}(api.AuditPage{}) // If this fails, run: go generate ./internal/protocol/quickjson
 	_ = struct {
 		ID            string
 		Token         string
@@ -1536,6 +1977,25 @@ var (
 		Measurements []api.Measurement
 		Record       []uint8
 	}(api.Evidence{}) // If this fails, run: go generate ./internal/protocol/quickjson
+	_ = struct {
+		ID         string
+		SubjectRef string
+		UpTo       uint64
+		At         time.Time
+		LostUpTo   uint64
+		KeptFromMs int64
+	}(api.FeedErasure{}) // If this fails, run: go generate ./internal/protocol/quickjson
+	_ = struct {
+		Erasures []api.FeedErasure
+		Verdicts []api.FeedVerdict
+		Cursor   string
+		More     bool
+	}(api.FeedPage{}) // If this fails, run: go generate ./internal/protocol/quickjson
+	_ = struct {
+		SubjectRef string
+		Claims     *api.Claims
+		Redacted   *api.Verdict
+	}(api.FeedVerdict{}) // If this fails, run: go generate ./internal/protocol/quickjson
 	_ = struct {
 		Challenge    string
 		Tenant       string

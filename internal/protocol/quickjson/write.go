@@ -1,4 +1,4 @@
-// Package quickjson reads and writes the JSON of a check without reflection, by code that is generated from package api.
+// Package quickjson reads and writes the JSON of a check, and of pages of verdicts, without reflection, by code that is generated from package api.
 // It gives the library's very bytes and values. It declines input that is unusual or wrong, which is the library's to read or refuse.
 package quickjson
 

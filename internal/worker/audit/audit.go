@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
@@ -147,14 +148,14 @@ func writeBinary(w http.ResponseWriter, page *api.RecordPage) error {
 
 func (s *service) verdicts(page ledger.Page) (any, error) {
 	verdicts := make([]api.Verdict, len(page.Saved))
-	for i, saved := range page.Saved {
-		signed, err := verdict.Of(saved, nil, s.Keys, true)
-		if err != nil {
-			return nil, err
+	err := parallel.Try(pageCores, page.Saved, func(i int, saved *ledger.Saved) error {
+		signed, err := verdict.Of(*saved, nil, s.Keys, true)
+		if err == nil {
+			verdicts[i] = *signed
 		}
-		verdicts[i] = *signed
-	}
-	return &api.AuditPage{Verdicts: verdicts, Next: page.Next, More: page.More}, nil
+		return err
+	})
+	return &api.AuditPage{Verdicts: verdicts, Next: page.Next, More: page.More}, err
 }
 
 func (s *service) records(page ledger.Page) (_ any, err error) {

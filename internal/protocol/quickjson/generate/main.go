@@ -18,8 +18,8 @@ import (
 )
 
 var (
-	written = []any{api.Challenge{}, api.Verdict{}, api.Claims{}, api.Ask{}, api.Submission{}}
-	read    = []any{api.Ask{}, api.Submission{}, api.Challenge{}, api.Verdict{}}
+	written = []any{api.Challenge{}, api.Verdict{}, api.Claims{}, api.Ask{}, api.Submission{}, api.AuditPage{}, api.FeedPage{}, api.FeedVerdict{}}
+	read    = []any{api.Ask{}, api.Submission{}, api.Challenge{}, api.Verdict{}, api.AuditPage{}, api.FeedPage{}}
 )
 
 func main() {
@@ -173,7 +173,7 @@ func (g *generator) write(v string, t reflect.Type) {
 		g.line("w.time(%s)", v)
 	case t == reflect.TypeFor[[]byte]():
 		g.line("w.bytes(%s)", v)
-	case isCustom(t) || t == reflect.TypeFor[api.Evidence]() || t == reflect.TypeFor[api.Redaction](): // The last two are rare.
+	case isCustom(t) || t == reflect.TypeFor[api.Redaction](): // which is rare
 		g.line("w.other(&%s)", v)
 	case t.Kind() == reflect.String:
 		g.line("w.text(string(%s))", v)
