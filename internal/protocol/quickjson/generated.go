@@ -40,11 +40,6 @@ func (w *writer) known(value any) bool {
 			return false
 		}
 		w.writeAuditPage(v)
-	case *api.FeedPage:
-		if v == nil {
-			return false
-		}
-		w.writeFeedPage(v)
 	case *api.FeedVerdict:
 		if v == nil {
 			return false
@@ -585,33 +580,6 @@ func (w *writer) writeAuditPage(v *api.AuditPage) {
 	}
 	w.raw(`,"next":`)
 	w.unsigned(uint64(v.Next))
-	w.raw(`,"more":`)
-	w.flag(v.More)
-	w.end(began, `{}`)
-}
-
-func (w *writer) writeFeedPage(v *api.FeedPage) {
-	began := len(w.b)
-	w.raw(`,"erasures":`)
-	{
-		began := len(w.b)
-		for i := range v.Erasures {
-			w.raw(`,`)
-			w.writeFeedErasure(&v.Erasures[i])
-		}
-		w.end(began, `[]`)
-	}
-	w.raw(`,"verdicts":`)
-	{
-		began := len(w.b)
-		for i := range v.Verdicts {
-			w.raw(`,`)
-			w.writeFeedVerdict(&v.Verdicts[i])
-		}
-		w.end(began, `[]`)
-	}
-	w.raw(`,"cursor":`)
-	w.text(string(v.Cursor))
 	w.raw(`,"more":`)
 	w.flag(v.More)
 	w.end(began, `{}`)
@@ -1234,27 +1202,6 @@ func (w *writer) writeFirstLook(v *api.FirstLook) {
 			w.bytes(v.Reports[i])
 		}
 		w.end(began, `[]`)
-	}
-	w.end(began, `{}`)
-}
-
-func (w *writer) writeFeedErasure(v *api.FeedErasure) {
-	began := len(w.b)
-	w.raw(`,"id":`)
-	w.text(string(v.ID))
-	w.raw(`,"subject_ref":`)
-	w.text(string(v.SubjectRef))
-	w.raw(`,"up_to":`)
-	w.unsigned(uint64(v.UpTo))
-	w.raw(`,"at":`)
-	w.time(v.At)
-	if v.LostUpTo != 0 {
-		w.raw(`,"lost_up_to":`)
-		w.unsigned(uint64(v.LostUpTo))
-	}
-	if v.KeptFromMs != 0 {
-		w.raw(`,"kept_from_ms":`)
-		w.whole(int64(v.KeptFromMs))
 	}
 	w.end(began, `{}`)
 }

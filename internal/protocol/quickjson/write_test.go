@@ -72,7 +72,7 @@ func fill(random *rand.Rand, v reflect.Value) {
 func TestItWritesTheLibrarysBytes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 3000 {
-		for _, value := range []any{new(api.Challenge), new(api.Verdict), new(api.Claims), new(api.Ask), new(api.Submission), new(api.AuditPage), new(api.FeedPage)} {
+		for _, value := range []any{new(api.Challenge), new(api.Verdict), new(api.Claims), new(api.Ask), new(api.Submission), new(api.AuditPage), new(api.FeedVerdict)} {
 			fill(random, reflect.ValueOf(value).Elem())
 			want, err := json.Marshal(value)
 			var w writer

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"regioncheck/api"
@@ -38,9 +39,7 @@ func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
 			return false, err
 		}
 	}
-	// A record holds its context and its region as they are, so most need no decoding.
-	has := func(text string) bool { return bytes.Contains(saved.Body, []byte(text)) }
-	if f.keepsAll() || !has(f.Context) || !has(f.Region) || len(f.Among) > 0 && !slices.ContainsFunc(f.Among, has) {
+	if f.keepsAll() || !f.mayKeep(saved) {
 		return f.keepsAll(), nil
 	}
 	if left := verdict.Redacted(saved); left != nil {
@@ -48,6 +47,12 @@ func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
 	}
 	rec, err := verdict.Decode(saved)
 	return err == nil && f.keeps(rec.Challenge.Context, rec.Challenge.Region, rec.Judgement.Outcome), err
+}
+
+// mayKeep needs no decoding, since a record holds its context and its region as they are.
+func (f Filter) mayKeep(saved ledger.Saved) bool {
+	has := func(text string) bool { return bytes.Contains(saved.Body, []byte(text)) }
+	return has(f.Context) && has(f.Region) && (len(f.Among) == 0 || slices.ContainsFunc(f.Among, has))
 }
 
 func (f Filter) keeps(context, region string, outcome api.Outcome) bool {
@@ -61,33 +66,55 @@ func Search(ctx context.Context, read func(context.Context, ledger.Query) (ledge
 	if f.keepsAll() && query.Limit <= api.MaxAuditLimit {
 		return read(ctx, query)
 	}
-	var found []ledger.Saved
-	limit := query.Limit
-	query.Limit = 0
 	query.Context = f.Context
-	for enough := time.Now().Add(searchTime); ; {
-		page, err := read(ctx, query)
-		if err != nil {
-			return page, err
+	page, found, err := sift(ctx, read, query, false, func(saved ledger.Saved) (ledger.Saved, bool, error) {
+		kept, err := f.Keeps(saved)
+		if kept {
+			saved.Body = bytes.Clone(saved.Body) // or it would keep its whole page
 		}
-		kept := make([]bool, len(page.Saved))
+		return saved, kept, err
+	})
+	page.Saved = found
+	return page, err
+}
+
+// sift is Search for what take makes of the verdicts that it keeps. Its page has only Next and More. With ahead, a page that
+// is sure to be needed is read while the last is taken.
+func sift[T any](
+	ctx context.Context, read func(context.Context, ledger.Query) (ledger.Page, error), query ledger.Query, ahead bool,
+	take func(ledger.Saved) (_ T, kept bool, _ error),
+) (_ ledger.Page, found []T, _ error) {
+	limit, enough := query.Limit, time.Now().Add(searchTime)
+	query.Limit = 0
+	page, err := read(ctx, query)
+	for err == nil {
+		query.After = page.Next
+		goesOn := func() bool { return page.More && time.Now().Before(enough) }
+		readNext := sync.OnceValues(func() (ledger.Page, error) { return read(ctx, query) })
+		early := ahead && len(found)+len(page.Saved) < limit && goesOn()
+		if early {
+			go readNext() //nolint:errcheck // The next call returns the same.
+		}
+		taken, kept := make([]T, len(page.Saved)), make([]bool, len(page.Saved))
 		if err := parallel.Try(pageCores, page.Saved, func(i int, saved *ledger.Saved) (err error) {
-			kept[i], err = f.Keeps(*saved)
+			taken[i], kept[i], err = take(*saved)
 			return err
 		}); err != nil {
-			return page, err
+			return ledger.Page{}, nil, err
 		}
 		for i, saved := range page.Saved {
 			if kept[i] {
-				saved.Body = bytes.Clone(saved.Body) // or it would keep its whole page
-				found = append(found, saved)
+				found = append(found, taken[i])
 			}
 			if len(found) == limit {
-				return ledger.Page{Saved: found, Next: saved.Seq, More: page.More || i < len(page.Saved)-1}, nil
+				return ledger.Page{Next: saved.Seq, More: page.More || i < len(page.Saved)-1}, found, nil
 			}
 		}
-		if query.After, page.Saved = page.Next, found; !page.More || time.Now().After(enough) {
-			return page, nil
+		if !early && !goesOn() {
+			page.Saved = nil
+			return page, found, nil
 		}
+		page, err = readNext()
 	}
+	return page, nil, err
 }

@@ -36,12 +36,20 @@ type watch struct {
 
 // read returns the query's page, or an empty one if no verdict comes within the query's wait.
 func (t *tails) read(ctx context.Context, r *web.Request, query ledger.Query, f Filter) (ledger.Page, error) {
+	return t.look(ctx, r, query, func(query ledger.Query) (ledger.Page, int, error) {
+		page, err := Search(ctx, t.ledger.Read, query, f)
+		return page, len(page.Saved), err
+	})
+}
+
+// look repeats a search as verdicts come, until it has found some or the query's wait is over.
+func (t *tails) look(ctx context.Context, r *web.Request, query ledger.Query, search func(ledger.Query) (_ ledger.Page, found int, _ error)) (ledger.Page, error) {
 	waiting, cancel := context.WithTimeout(ctx, query.Wait)
 	defer cancel()
 	query.Wait = 0
 	for pause := time.Duration(0); ; pause = rereadPause {
-		page, err := Search(ctx, t.ledger.Read, query, f)
-		if err != nil || len(page.Saved) > 0 || page.More || waiting.Err() != nil {
+		page, found, err := search(query)
+		if err != nil || found > 0 || page.More || waiting.Err() != nil {
 			return page, err
 		}
 		query.After = page.Next

@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	written = []any{api.Challenge{}, api.Verdict{}, api.Claims{}, api.Ask{}, api.Submission{}, api.AuditPage{}, api.FeedPage{}, api.FeedVerdict{}}
+	written = []any{api.Challenge{}, api.Verdict{}, api.Claims{}, api.Ask{}, api.Submission{}, api.AuditPage{}, api.FeedVerdict{}}
 	read    = []any{api.Ask{}, api.Submission{}, api.Challenge{}, api.Verdict{}, api.AuditPage{}, api.FeedPage{}}
 )
 
