@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"regioncheck/lab/check/history"
@@ -13,6 +14,12 @@ import (
 type blocked struct {
 	mu     sync.Mutex
 	faults []history.Fault
+}
+
+func (b *blocked) list() []history.Fault {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.faults)
 }
 
 // note returns victims, with the side effect of listing them.

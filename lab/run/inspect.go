@@ -117,7 +117,9 @@ func (in *inspection) drain(ctx context.Context) (err error) {
 	go func() {
 		defer close(collected)
 		for checks := range in.collect(ctx) {
-			in.geography.MarkProvable(checks, in.blocked.faults...)
+			if !in.hostsMarkProvable() {
+				in.geography.MarkProvable(checks, in.blocked.list()...)
+			}
 			collected <- checks
 		}
 	}()

@@ -33,6 +33,8 @@ type spool struct {
 	dir string
 	// written has a fact for each file, which says whether it is the last, or why it is missing.
 	written *bulletin.Local
+	// mark, if set, completes a sheet's checks as it is handed over.
+	mark func([]history.Check)
 
 	mu    sync.Mutex
 	ended []history.Check
@@ -83,7 +85,7 @@ func (s *spool) handOver(ctx context.Context, board bulletin.Board, host string)
 		}
 		var packed []byte
 		if last, err = factWritten.Of(second).Await(ctx, s.written); err == nil {
-			packed, err = os.ReadFile(s.path(second))
+			packed, err = s.read(second)
 		}
 		name := factSheet.Of(host).Of(second)
 		if err != nil {
@@ -95,6 +97,23 @@ func (s *spool) handOver(ctx context.Context, board bulletin.Board, host string)
 	}
 	return nil
 }
+
+func (s *spool) read(second int) ([]byte, error) {
+	packed, err := os.ReadFile(s.path(second))
+	if err != nil || s.mark == nil {
+		return packed, err
+	}
+	kept, err := bulletin.Unpack[sheet](packed)
+	if err != nil {
+		return nil, err
+	}
+	s.mark(kept.Checks)
+	return bulletin.Pack(kept, nil)
+}
+
+// hostsMarkProvable says whether each load host does so for its own checks. It is most of the work of checking a run, and
+// is left to the first host only if that goes on beside the load.
+func (p *Plan) hostsMarkProvable() bool { return p.Scenario.Chores == nil && len(p.loadHosts()) > 1 }
 
 // playLoad plays this host's share of the load, and spools its history.
 func (h *host) playLoad(ctx context.Context, start time.Time, healed <-chan struct{}) error {
@@ -119,6 +138,9 @@ func (h *host) playLoad(ctx context.Context, start time.Time, healed <-chan stru
 // openSpool offers this host's history to the first, until the host is closed.
 func (h *host) openSpool() error {
 	h.spool = &spool{dir: h.dir, written: bulletin.New()}
+	if h.generator != nil && h.hostsMarkProvable() {
+		h.spool.mark = func(checks []history.Check) { h.generator.MarkProvable(checks, h.blocked.list()...) }
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var handing sync.WaitGroup
 	handing.Go(func() {

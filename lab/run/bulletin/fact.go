@@ -37,7 +37,7 @@ func (f Fact[T]) Await(ctx context.Context, board Board) (none T, _ error) {
 	if err != nil {
 		return none, fmt.Errorf("waiting for %q: %w", string(f), err)
 	}
-	return unpack[T](packed)
+	return Unpack[T](packed)
 }
 
 // Pack encodes what Post posts.
@@ -51,7 +51,8 @@ func Pack[T any](value T, failure error) ([]byte, error) {
 	return s2.Encode(nil, plain.Bytes()), err
 }
 
-func unpack[T any](packed []byte) (T, error) {
+// Unpack undoes Pack.
+func Unpack[T any](packed []byte) (T, error) {
 	var e envelope[T]
 	plain, err := s2.Decode(nil, packed)
 	if err == nil {
