@@ -52,7 +52,7 @@ func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
 // mayKeep needs no decoding, since a record holds its context and its region as they are.
 func (f Filter) mayKeep(saved ledger.Saved) bool {
 	has := func(text string) bool { return bytes.Contains(saved.Body, []byte(text)) }
-	return has(f.Context) && has(f.Region) && (len(f.Among) == 0 || slices.ContainsFunc(f.Among, has))
+	return has(f.Context) && has(f.Region) && (slices.ContainsFunc(f.Among, has) || len(f.Among) == 0)
 }
 
 func (f Filter) keeps(context, region string, outcome api.Outcome) bool {
