@@ -2,12 +2,14 @@ package consensus
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/squeeze"
 )
 
 type kind byte
@@ -84,6 +86,34 @@ type standing struct {
 	spare, stalled bool
 }
 
+// squeezed is added to the kind of an append whose entries' data is as package squeeze writes it.
+const squeezed = 0x80
+
+// AppendSqueezed is Append, but shortens the entries of an append. It needs squeeze.Feature.
+func (m *Message) AppendSqueezed(b []byte) ([]byte, error) {
+	if !m.Appends() || len(m.raft.GetEntries()) == 0 {
+		return m.Append(b)
+	}
+	buffer := squeezeBuffers.Get().(*[]byte)
+	defer squeezeBuffers.Put(buffer)
+	short, from := *m, m.raft
+	short.raft = &raftpb.Message{
+		Type: from.Type, From: from.From, To: from.To, Term: from.Term, Commit: from.Commit, LogTerm: from.LogTerm, Index: from.Index,
+	}
+	*buffer = (*buffer)[:0]
+	for _, e := range from.GetEntries() {
+		start := len(*buffer)
+		*buffer = squeeze.Append(*buffer, e.GetData())
+		short.raft.Entries = append(short.raft.Entries, &raftpb.Entry{Type: e.Type, Term: e.Term, Index: e.Index, Data: (*buffer)[start:]})
+	}
+	start := len(b)
+	b, err := short.Append(b)
+	b[start] |= squeezed
+	return b, err
+}
+
+var squeezeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Append appends the message's encoding, which leaves out To.
 func (m *Message) Append(b []byte) ([]byte, error) {
 	b = append(b, byte(m.kind))
@@ -136,7 +166,9 @@ func readPosition(r *codec.Reader) entry.Position {
 // Decode reads what Append wrote. The result shares no memory with b.
 func Decode(b []byte) (Message, error) {
 	r := codec.NewReader(b)
-	m := Message{kind: kind(r.Below(int(kinds))), cluster: r.Uint64(), run: r.Uint64(), token: r.Uint64(), raft: new(raftpb.Message)}
+	first := r.Below(squeezed + int(kinds))
+	r.Require(first%squeezed < int(kinds))
+	m := Message{kind: kind(first % squeezed), cluster: r.Uint64(), run: r.Uint64(), token: r.Uint64(), raft: new(raftpb.Message)}
 	if m.kind == kindOrder || m.kind == kindOrderOnce {
 		m.order = order{token: r.Uvarint(), last: fingerprint{readPosition(&r), r.Uvarint()}}
 	}
@@ -153,6 +185,13 @@ func Decode(b []byte) (Message, error) {
 		m.view, m.generations = entry.ReadView(&r), entry.ReadGenerations(&r)
 	}
 	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
+	for _, e := range m.raft.GetEntries() {
+		if first >= squeezed {
+			var err error
+			e.Data, err = squeeze.Decode(e.GetData())
+			r.Require(err == nil)
+		}
+	}
 	if m.kind == kindAsk || m.kind == kindAnswer {
 		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
 		m.standing.durableSum = m.raft.GetCommit()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"regioncheck/internal/ledger/entry"
 )
@@ -263,8 +264,19 @@ func FuzzDecode(f *testing.F) {
 	s.blocked = func(_, _ string, m Message) bool {
 		encoded, err := m.Append(nil)
 		require.NoError(f, err)
-		decoded, err := Decode(encoded)
+		short, err := m.AppendSqueezed(nil)
 		require.NoError(f, err)
+		decoded, err := Decode(short)
+		require.NoError(f, err)
+		for _, e := range decoded.raft.GetEntries() {
+			if len(e.GetData()) == 0 {
+				e.Data = nil
+			}
+		}
+		require.True(f, !m.Appends() || proto.Equal(m.raft, decoded.raft), "%v is not %v", decoded.raft, m.raft)
+		if s.delivered%32 == 1 {
+			f.Add(short)
+		}
 		require.Equal(f, m.standing, decoded.standing)
 		require.Equal(f, m.order, decoded.order)
 		if s.delivered%32 == 0 {

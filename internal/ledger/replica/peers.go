@@ -10,6 +10,7 @@ import (
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/squeeze"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -169,7 +170,11 @@ func (p *peers) sendOne(m *consensus.Message) error {
 	if link == nil {
 		return nil
 	}
-	payload, err := m.Append(nil)
+	encode := m.Append
+	if squeeze.Feature.On(p.identity.Version.Active()) {
+		encode = m.AppendSqueezed
+	}
+	payload, err := encode(nil)
 	if err != nil {
 		return err
 	}

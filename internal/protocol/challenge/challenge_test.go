@@ -86,6 +86,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if decoded, err := challenge.Decode(body); err == nil && decoded.Format() == challenge.CurrentFormat {
 			require.Equal(t, body, challenge.New(decoded.Terms).Body, "terms have one encoding")
+			requireLayout(t, decoded)
 		}
 	})
 }
