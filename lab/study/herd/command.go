@@ -215,7 +215,7 @@ func hostFlags(flags *pflag.FlagSet) *options {
 	o := new(options)
 	flags.StringVar(&o.window, "window", "", "the replicas' window, such as 128MiB; at a peak they pack once the log is eight times this `size`")
 	flags.StringVar(&o.archive, "archive", "", "`URL` of an S3 bucket for packs, the backup and the index, with its key in the environment")
-	flags.StringVar(&o.records, "records", "", "the nodes' `folder` of a run with --keep-data, whose checks are signed and saved again and again in place of random bytes")
+	flags.StringVar(&o.records, "records", "", "the nodes' `folder` of a run with --keep-data, whose checks are saved again and again in place of random bytes")
 	flags.IntVar(&o.bodySize, "body", 700, "random bytes in each verdict")
 	flags.StringVar(&o.profiles, "profiles", "", "`folder` for each replica's CPU profile of the peak's first 10 s")
 	return o

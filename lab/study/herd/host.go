@@ -141,6 +141,7 @@ func (h *host) startNodes(ctx, starting context.Context) error {
 	if err != nil {
 		return err
 	}
+	maker.Unsigned = true
 	h.cluster, err = cluster.New(cluster.Config{
 		Program: h.turn.Program, Layout: h.Layout, Host: h.name, Dir: h.turn.Dir, Logs: filepath.Join(h.turn.Dir, "logs"),
 		Distances: cluster.Distances{Zones: h.Scenario.Zones}, LedgerMbit: h.Scenario.LedgerMbit, Window: h.window, Archive: h.archive,

@@ -78,7 +78,11 @@ func (m *Maker) useRecord(p *ledger.Proposal, issuedMs int64) {
 	rec.Challenge = challenge.New(terms)
 	rec.Measurements = slices.Clone(rec.Measurements)
 	for measurement, report := range signedReports(&rec) {
-		report.Signature = m.signers[report.Verifier].Sign(report.AppendSigned(nil, rec.Challenge.ID, terms.SubjectKey))
+		if m.Unsigned {
+			copy(report.Signature[:], m.noise[rand.IntN(noiseSize-len(report.Signature)):])
+		} else {
+			report.Signature = m.signers[report.Verifier].Sign(report.AppendSigned(nil, rec.Challenge.ID, terms.SubjectKey))
+		}
 		measurement.Report = report.Append(nil)
 	}
 	p.ID, p.Body = rec.Challenge.ID, rec.Encode()

@@ -17,6 +17,9 @@ const noiseSize, largestBody = 16 << 20, 64 << 10
 
 // A Maker makes proposals. It is safe for concurrent use.
 type Maker struct {
+	// Unsigned puts random bytes in place of the signatures of real records. They cost the ledger the same, and the maker far less.
+	Unsigned bool
+
 	noise    []byte
 	bodySize int
 	records  []*record.Record
