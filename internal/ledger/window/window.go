@@ -14,8 +14,8 @@ const (
 	extraSpan    = 100 * time.Millisecond
 	// kept is how much of the rate is remembered from one round to the next.
 	kept = 0.9
-	// The window grows by at most so many times what is saved. A leap would reach the link as one burst, and repeats are
-	// answered fast enough to make one.
+	// The window grows by at most so many times what is answered, since a leap would reach the link as one burst. Repeats are
+	// answered fast, so they only open it again up to what saves have needed.
 	growth = 2
 	// A round trip that has grown by deep, in so many rounds, is following the window, so a link is full.
 	deep, mostRises = 400 * time.Millisecond, 2
@@ -63,7 +63,7 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 		w.fastest = took
 	}
 	w.open, w.answers, w.saved, w.total = w.open-bytes, w.answers+1, w.saved+saved, w.total+took
-	w.size = min(w.size+growth*saved, w.goal)
+	w.size = min(w.size+growth*bytes, w.goal)
 	round := now.Sub(w.began)
 	if round < slack || sent.Before(w.began) {
 		return

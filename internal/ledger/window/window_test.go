@@ -97,3 +97,23 @@ func TestAWindowThatIsToldOfAnOverflowStartsSmall(t *testing.T) {
 	w.Shrink()
 	require.Equal(t, least+extra, w.Room())
 }
+
+func TestRepeatsOpenTheWindowAsFarAsSavesHad(t *testing.T) {
+	var w Window
+	now := time.Now()
+	play(&w, now, 3*time.Second, 200*time.Millisecond)
+	before, most := w.Room(), 0
+	w.Shrink()
+	now = now.Add(3 * time.Second)
+	for range 20 {
+		sent, room := now, w.Room()
+		now = now.Add(200 * time.Millisecond)
+		for ; room > 0; room -= request {
+			w.Take(request)
+			w.Answer(sent, now, request, 0)
+		}
+		most = max(most, w.Room())
+	}
+	require.Greater(t, most, before/3)
+	require.LessOrEqual(t, most, before)
+}
