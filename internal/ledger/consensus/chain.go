@@ -131,7 +131,9 @@ func (n *Node) link(followers []follower) (order []follower) {
 			default:
 				d = n.distance(last.name, f.name, f.route.feeder == last)
 			}
-			if n.ticks < f.route.blamed.until {
+			// One that has its place keeps it, since these times are noisy.
+			placed := f.route.needed && n.ticks >= n.ledAt+openingTicks
+			if n.ticks < f.route.blamed.until || !placed && isSlower(f, followers) {
 				d += unknownDistance
 			}
 			return d
@@ -163,6 +165,11 @@ func (n *Node) link(followers []follower) (order []follower) {
 	return order
 }
 
+// isSlower reports whether a follower's machine is far slower than another's, as that of a leader that has just given way is.
+func isSlower(f follower, others []follower) bool {
+	return slices.ContainsFunc(others, func(o follower) bool { return o.route.applyTime > 0 && f.route.applyTime > 3*o.route.applyTime })
+}
+
 // level reports whether two followers are no further apart than the one may be behind the other that feeds it.
 func (n *Node) level(a, b *peer) bool {
 	apart := max(a.route.match, b.route.match) - min(a.route.match, b.route.match)
@@ -189,3 +196,6 @@ func (n *Node) relieve(last *peer) *peer {
 	}
 	return last
 }
+
+// Late reports whether this node leads, and its entries wait for a queue.
+func (n *Node) Late() bool { return n.chain.late >= fullTicks }

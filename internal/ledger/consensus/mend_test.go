@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -133,4 +134,17 @@ func TestAFeederThatMustOftenWaitForItsLinkLosesNoGround(t *testing.T) {
 		s.load(m[0], 1, size)
 		require.GreaterOrEqual(t, m[4].node.last.Index+lagTicks, m[0].node.last.Index)
 	}
+}
+
+func TestALeaderThatGaveWayForBeingSlowIsNotPutFirst(t *testing.T) {
+	s, m := chained(t)
+	m[1].node.SetDistances(m[0].node.distances)
+	for _, each := range m {
+		m[1].node.SetApplyTime(each.name, 2*time.Microsecond)
+	}
+	m[1].node.SetApplyTime(m[0].name, 8*time.Microsecond)
+	s.on(m[0], func(n *Node) { require.True(t, n.HandOverTo(m[1].name)) })
+	require.True(t, s.until(10, func() bool { return s.leader() == m[1] }))
+	s.carried(m[1], openingTicks)
+	require.False(t, m[1].node.peer(m[0].name).route.needed)
 }

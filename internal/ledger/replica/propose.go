@@ -14,6 +14,8 @@ const (
 	// has, up to longestPace. Under 1,000 saves a second none waits, even in clumps of entryBurst. Above, they wait 2 ms on average.
 	savePace, longestPace = time.Millisecond, 4 * time.Millisecond
 	entryBurst            = 8
+	// While entries wait for a queue, saves lose nothing by waiting for company, and a thin link has fewer headers to carry.
+	latePace = consensus.TickEvery
 	// An entry is full at what has lately been committed in longestPace, within these bounds. On a thin link a large one
 	// would keep heartbeats waiting.
 	leastEntryBytes, mostEntryBytes = 64 << 10, 384 << 10
@@ -114,7 +116,7 @@ func (ps *proposals) hasRoom(p *proposal) bool {
 func (ps *proposals) tick() { ps.grown, ps.growing = ps.growing, 0 }
 
 // paced reports whether the entry that is waiting should wait longer for company.
-func (ps *proposals) paced(now time.Time, saves int) bool {
+func (ps *proposals) paced(now time.Time, saves int, late bool) bool {
 	wait := ps.due.Sub(now)
 	if wait > 0 && !ps.pacing {
 		ps.pacer.Reset(wait)
@@ -122,6 +124,9 @@ func (ps *proposals) paced(now time.Time, saves int) bool {
 	if ps.pacing = wait > 0; !ps.pacing {
 		ps.pacer.Stop()
 		ps.due = now.Add(max(wait, -entryBurst*savePace) + min(time.Duration(max(saves, 1))*savePace, longestPace))
+		if late {
+			ps.due = now.Add(latePace)
+		}
 	}
 	return ps.pacing
 }
@@ -135,7 +140,7 @@ func (e *engine) proposePending() {
 	ps.refuseIfStalled()
 	for ; len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight; ps.pending = ps.pending[1:] {
 		p, now := ps.pending[0], time.Now()
-		if len(ps.pending) == 1 && ps.hasRoom(p) && ps.paced(now, p.count) {
+		if len(ps.pending) == 1 && ps.hasRoom(p) && ps.paced(now, p.count, e.node.Late()) {
 			return
 		}
 		if p.saves != nil && p.saves[0].epoch != e.store.Applied().Epoch { // It ended while they waited.
