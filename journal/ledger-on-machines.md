@@ -76,3 +76,7 @@ f11909d6 and 0.7.0, each with its own client and admission, in the order of the 
 
 The question, written before the runs: in the fourth set a hop of the chain carried 60 to 80 MB a second while both ends were half idle. Is that TCP's window, the limit on unsent bytes,
 the size of writes, the pace of catching up, or applying? One machine has no stolen time and no tunnel, so it cannot say. The same eight machines run each guess by itself, with every replica's queues and sockets logged.
+
+## Sixth set
+
+The question, written before the runs: with large writes, a chain that drops its slow hop and shorter entries, what is still missed through the loss of a zone, and why? The records are real ones.
