@@ -18,8 +18,8 @@ const (
 )
 
 // earlier returns a verdict that is known to exist. If it is packed, the client is left to look it up.
-func (e *engine) earlier(id wire.ChallengeID) (entry.Saved, error) {
-	saved, found, err := e.lookUp(e.store.FindInLog, id)
+func (e *engine) earlier(lookups *store.Lookups, id wire.ChallengeID) (entry.Saved, error) {
+	saved, found, err := e.lookUp(lookups.FindInLog, id)
 	if err == nil && !found {
 		err = entry.ErrExpired
 	}

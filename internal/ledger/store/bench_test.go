@@ -2,10 +2,12 @@ package store
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -17,6 +19,7 @@ import (
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/protocol/wire"
 )
 
 // benchVerdicts come at 100,000 a second.
@@ -101,4 +104,51 @@ func BenchmarkPack(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(verdicts), "ns/verdict")
 	b.ReportMetric(float64(bytes)/float64(verdicts), "bytes/verdict")
+}
+
+// rushed returns a store that has applied so many seconds of four tenants' 100,000 verdicts a second, and some of their ids.
+func rushed(b *testing.B, seconds int) (s *Store, ids []wire.ChallengeID) {
+	b.Helper()
+	s = benchStore(b, nil)
+	tenants := []string{"north", "north", "north", "north", "north", "north", "stream", "stream", "book", "cobalt"}
+	for index := range uint64(250 * seconds) {
+		command := saves(18e11 + 4*int64(index))
+		for n := range 400 {
+			p := entry.Proposal{Tenant: tenants[n%len(tenants)], Subject: "bettor", ExpiresMs: command.TimeMs + 30_000, Body: []byte{1}}
+			rand.Read(p.ID[:])
+			binary.BigEndian.PutUint64(p.ID[:], uint64(command.TimeMs-int64(n%70))<<16)
+			if command.Payload = p.Append(command.Payload); n%40 == 0 {
+				ids = append(ids, p.ID)
+			}
+		}
+		e := &raftpb.Entry{Term: new(uint64(1)), Index: new(index + 1), Data: command.Append(nil)}
+		require.NoError(b, s.Write([]consensus.Write{{Entries: []*raftpb.Entry{e}}}))
+		require.NoError(b, s.ApplyUpTo(index+1))
+		time.Sleep(3 * time.Millisecond)
+	}
+	return s, ids
+}
+
+func BenchmarkRepeats(b *testing.B) {
+	const seconds = 20
+	s, ids := rushed(b, seconds)
+	defer s.Close()
+	written := s.index.Metrics().Total()
+	for _, together := range []int{1, 20} {
+		b.Run(fmt.Sprint(together, " repeats in a request"), func(b *testing.B) {
+			for n := 0; b.Loop(); n++ {
+				request := ids[len(ids)-together*(1+n%100):][:together]
+				sorting, finding := s.Lookups(), s.Lookups()
+				for _, id := range request {
+					taken, _ := sorting.Has(id)
+					_, found, _ := finding.FindInLog(id)
+					require.True(b, taken && found)
+				}
+				sorting.Close()
+				finding.Close()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*together), "ns/repeat")
+			b.ReportMetric(float64(written.TableBytesCompacted)/(seconds*100_000), "compacted-bytes/verdict")
+		})
+	}
 }

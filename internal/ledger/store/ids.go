@@ -48,36 +48,6 @@ type filing struct {
 	seq    uint64
 }
 
-// Has reports whether the challenge has a verdict. It may miss one that is packed and has expired.
-func (s *Store) Has(id wire.ChallengeID) (bool, error) {
-	_, found, err := s.findID(id)
-	return found, err
-}
-
-func (s *Store) findID(id wire.ChallengeID) (at filing, found bool, err error) {
-	index, maybe := s.recent.find(id)
-	if !maybe {
-		return at, false, nil
-	}
-	slot := slotOf(id)
-	search := func(it *pebble.Iterator) error {
-		for valid := it.First(); valid && !found; valid = !found && it.Next() {
-			if at.seq, found = findIDRow(it.Value(), id); found {
-				_, tenant := splitIDsKey(it.Key())
-				at.tenant = string(tenant)
-			}
-		}
-		return nil
-	}
-	if index != 0 {
-		err = scan(s.index, idsKey(nil, slot, index, ""), idsKey(nil, slot, index+1, ""), search)
-	}
-	if !found && err == nil { // The slot is not in memory, or another id has the same digest.
-		err = scanSlot(s.index.DB, slot, search)
-	}
-	return at, found, err
-}
-
 func scanSlot(index *pebble.DB, slot uint64, use func(*pebble.Iterator) error) error {
 	return scan(index, numberKey(tableIDs, slot), numberKey(tableIDs, slot+1), use)
 }

@@ -7,7 +7,6 @@ import (
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/protocol/redaction"
-	"regioncheck/internal/protocol/wire"
 )
 
 // A page ends after this many bytes of verdicts, or stretches of subjects.
@@ -24,28 +23,6 @@ func (s *Store) steadily(read func(*Snapshot) error) error {
 			return err
 		}
 	}
-}
-
-// FindInLog returns the challenge's verdict, unless that is packed.
-func (s *Store) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
-	err = s.steadily(func(snap *Snapshot) error {
-		saved, found = entry.Saved{}, false
-		at, filed, err := s.findID(id)
-		if !filed || at.seq <= snap.heads[at.tenant].seq {
-			return err
-		}
-		return s.scanVerdicts(at.tenant, snap, func(c *cursor) error {
-			if !c.seek(at.seq) || c.seq() != at.seq {
-				return nil // It has just been packed.
-			}
-			v, _, err := c.verdict()
-			if err == nil {
-				saved, found = s.shown(v)
-			}
-			return err
-		})
-	})
-	return saved, found, err
 }
 
 // Head returns the end of a tenant's chain.

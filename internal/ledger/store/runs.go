@@ -94,6 +94,13 @@ type cursor struct {
 
 // scanVerdicts gives use a cursor over a tenant's verdicts after the snapshot's.
 func (s *Store) scanVerdicts(tenant string, snap *Snapshot, use func(*cursor) error) error {
+	return s.scanVerdictsBy(scan, tenant, snap, use)
+}
+
+// A scanner is scan, or does the same.
+type scanner func(from pebble.Reader, lower, upper []byte, use func(*pebble.Iterator) error) error
+
+func (s *Store) scanVerdictsBy(scan scanner, tenant string, snap *Snapshot, use func(*cursor) error) error {
 	from, to := tenantKey(nil, tableRun, tenant, snap.heads[tenant].seq+1), tenantKey(nil, tableRun, tenant, math.MaxUint64)
 	return scan(s.index, from, to, func(runs *pebble.Iterator) error {
 		c := &cursor{log: s.log, tenant: tenant, runs: runs}

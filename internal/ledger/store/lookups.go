@@ -1,0 +1,119 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/wire"
+)
+
+// Lookups finds verdicts by their challenges. After a change of leader, every save that was open comes again, so they
+// share iterators, which cost far more to open than to move. It is for one goroutine, and must be closed soon.
+type Lookups struct {
+	store     *Store
+	ids, runs reused
+}
+
+// A reused iterator shows the index as it was at its first scan.
+type reused struct{ it *pebble.Iterator }
+
+func (r *reused) scan(from pebble.Reader, lower, upper []byte, use func(*pebble.Iterator) error) (err error) {
+	if r.it != nil {
+		r.it.SetBounds(lower, upper)
+	} else if r.it, err = from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err != nil {
+		return err
+	}
+	if err = errors.Join(use(r.it), r.it.Error()); err != nil {
+		r.close()
+	}
+	return err
+}
+
+func (r *reused) close() {
+	if r.it != nil {
+		_ = r.it.Close() // scan has returned any error
+		r.it = nil
+	}
+}
+
+// Lookups begins some.
+func (s *Store) Lookups() Lookups { return Lookups{store: s} }
+
+// Close ends them.
+func (l *Lookups) Close() {
+	l.ids.close()
+	l.runs.close()
+}
+
+// Has reports whether the challenge has a verdict. It may miss one that is packed and has expired.
+func (s *Store) Has(id wire.ChallengeID) (bool, error) {
+	l := s.Lookups()
+	defer l.Close()
+	return l.Has(id)
+}
+
+// FindInLog returns the challenge's verdict, unless that is packed.
+func (s *Store) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
+	l := s.Lookups()
+	defer l.Close()
+	return l.FindInLog(id)
+}
+
+// Has is as the store's.
+func (l *Lookups) Has(id wire.ChallengeID) (bool, error) {
+	_, found, err := l.findID(id)
+	return found, err
+}
+
+func (l *Lookups) findID(id wire.ChallengeID) (at filing, found bool, err error) {
+	s := l.store
+	index, maybe := s.recent.find(id)
+	if !maybe {
+		return at, false, nil
+	}
+	slot := slotOf(id)
+	search := func(it *pebble.Iterator) error {
+		for valid := it.First(); valid && !found; valid = !found && it.Next() {
+			if at.seq, found = findIDRow(it.Value(), id); found {
+				_, tenant := splitIDsKey(it.Key())
+				at.tenant = string(tenant)
+			}
+		}
+		return nil
+	}
+	if index != 0 {
+		err = l.ids.scan(s.index, idsKey(nil, slot, index, ""), idsKey(nil, slot, index+1, ""), search)
+	}
+	if !found {
+		l.Close() // They may be older than the verdict.
+	}
+	if !found && err == nil { // Or the slot is not in memory, or another id has the same digest.
+		err = scanSlot(s.index.DB, slot, search)
+	}
+	return at, found, err
+}
+
+// FindInLog is as the store's.
+func (l *Lookups) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
+	s := l.store
+	err = s.steadily(func(snap *Snapshot) error {
+		saved, found = entry.Saved{}, false
+		at, filed, err := l.findID(id)
+		if !filed || at.seq <= snap.heads[at.tenant].seq {
+			return err
+		}
+		return s.scanVerdictsBy(l.runs.scan, at.tenant, snap, func(c *cursor) error {
+			if !c.seek(at.seq) || c.seq() != at.seq {
+				return nil // It has just been packed.
+			}
+			v, _, err := c.verdict()
+			if err == nil {
+				saved, found = s.shown(v)
+			}
+			return err
+		})
+	})
+	return saved, found, err
+}
