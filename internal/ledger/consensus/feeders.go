@@ -264,7 +264,8 @@ func (n *Node) watchLag(p *peer) {
 
 // holdsBack reports whether a feeder's link has a queue that its follower's has not, or it is behind and has little to pass on.
 func (n *Node) holdsBack(feeder, p *peer) bool {
-	return n.congested(feeder) && !n.congested(p) || !feeder.route.needed && n.lags(feeder) && n.level(feeder, p)
+	return n.congested(feeder) && !n.congested(p) || !feeder.route.needed && n.lags(feeder) && n.level(feeder, p) &&
+		feeder.route.order.haste != yielding
 }
 
 // readMatches notes how far Raft knows each follower to be.

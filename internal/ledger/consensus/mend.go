@@ -48,6 +48,7 @@ func (n *Node) mend(followers []follower) bool {
 		}
 		return true
 	case at > 0 || !usable(1):
+	case !c.overdue(c.order[1]): // The first passes entries on in time, so only its disk is slow.
 	case n.congested(c.order[1].peer): // Even a connection with no entries waits, so the queue is on the leader's link.
 		c.heavyUntil = n.ticks + mostStandTicks
 	case n.ticks >= max(c.full.until, c.tried.until):

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/squeeze"
 )
@@ -89,10 +90,10 @@ type standing struct {
 // squeezed is added to the kind of an append whose entries' data is as package squeeze writes it.
 const squeezed = 0x80
 
-// AppendSqueezed is Append, but shortens the entries of an append. It needs squeeze.Feature.
-func (m *Message) AppendSqueezed(b []byte) ([]byte, error) {
-	if !m.Appends() || len(m.raft.GetEntries()) == 0 {
-		return m.Append(b)
+// Encode is Append, but shortens the entries of an append if the cluster's version allows that.
+func (m *Message) Encode(active version.Cluster) ([]byte, error) {
+	if !m.Appends() || len(m.raft.GetEntries()) == 0 || !squeeze.Feature.On(active) {
+		return m.Append(nil)
 	}
 	buffer := squeezeBuffers.Get().(*[]byte)
 	defer squeezeBuffers.Put(buffer)
@@ -106,10 +107,12 @@ func (m *Message) AppendSqueezed(b []byte) ([]byte, error) {
 		*buffer = squeeze.Append(*buffer, e.GetData())
 		short.raft.Entries = append(short.raft.Entries, &raftpb.Entry{Type: e.Type, Term: e.Term, Index: e.Index, Data: (*buffer)[start:]})
 	}
-	start := len(b)
-	b, err := short.Append(b)
-	b[start] |= squeezed
-	return b, err
+	b, err := short.Append(nil)
+	if err != nil {
+		return nil, err
+	}
+	b[0] |= squeezed
+	return b, nil
 }
 
 var squeezeBuffers = sync.Pool{New: func() any { return new([]byte) }}

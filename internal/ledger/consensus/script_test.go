@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 )
 
@@ -264,7 +265,7 @@ func FuzzDecode(f *testing.F) {
 	s.blocked = func(_, _ string, m Message) bool {
 		encoded, err := m.Append(nil)
 		require.NoError(f, err)
-		short, err := m.AppendSqueezed(nil)
+		short, err := m.Encode(version.Newest)
 		require.NoError(f, err)
 		decoded, err := Decode(short)
 		require.NoError(f, err)
@@ -274,6 +275,9 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		require.True(f, !m.Appends() || proto.Equal(m.raft, decoded.raft), "%v is not %v", decoded.raft, m.raft)
+		earlier, err := m.Encode(version.V3)
+		require.NoError(f, err)
+		require.Equal(f, encoded, earlier, "release 0.7.0 must read it")
 		if s.delivered%32 == 1 {
 			f.Add(short)
 		}

@@ -10,7 +10,6 @@ import (
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
-	"regioncheck/internal/ledger/squeeze"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -170,11 +169,7 @@ func (p *peers) sendOne(m *consensus.Message) error {
 	if link == nil {
 		return nil
 	}
-	encode := m.Append
-	if squeeze.Feature.On(p.identity.Version.Active()) {
-		encode = m.AppendSqueezed
-	}
-	payload, err := encode(nil)
+	payload, err := m.Encode(p.identity.Version.Active())
 	if err != nil {
 		return err
 	}
