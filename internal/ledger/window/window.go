@@ -14,8 +14,8 @@ const (
 	extraSpan    = 100 * time.Millisecond
 	// kept is how much of the rate is remembered from one round to the next.
 	kept = 0.9
-	// The window grows by at most so many times what is answered, since a leap would reach the link as one burst. Repeats are
-	// answered fast, so they only open it again up to what saves have needed.
+	// The window grows by at most so many times what is saved. A leap would reach the link as one burst, and repeats are
+	// answered fast enough to make one. So they count only after a change of leader, which makes repeats of all that was open.
 	growth = 2
 	// A round trip that has grown by deep, in so many rounds, is following the window, so a link is full.
 	deep, mostRises = 400 * time.Millisecond, 2
@@ -28,6 +28,7 @@ type Window struct {
 	open, size, goal int     // bytes
 	rate             float64 // bytes a second
 	trend            trend
+	unanswered       int // bytes that may come back as repeats
 
 	// A round ends when a request that was sent during it is answered, and lasts at least the slack. So its fastest
 	// answer shows the route, even if the round began with a pause.
@@ -47,6 +48,7 @@ func (w *Window) Take(bytes int) { w.open += bytes }
 // Drop ends a request that got no answer. The window starts small again, so that a new leader gets no burst.
 func (w *Window) Drop(bytes int) {
 	w.open -= bytes
+	w.unanswered += bytes
 	w.Shrink()
 }
 
@@ -63,7 +65,9 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 		w.fastest = took
 	}
 	w.open, w.answers, w.saved, w.total = w.open-bytes, w.answers+1, w.saved+saved, w.total+took
-	w.size = min(w.size+growth*bytes, w.goal)
+	repeated := min(bytes-saved, w.unanswered)
+	w.unanswered -= repeated
+	w.size = min(w.size+growth*(saved+repeated), w.goal)
 	round := now.Sub(w.began)
 	if round < slack || sent.Before(w.began) {
 		return
@@ -76,7 +80,10 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 		span += w.fastest
 	}
 	goal := int(rate * span.Seconds())
-	*w = Window{open: w.open, size: min(w.size+growth*saved, goal), goal: goal, rate: rate, trend: w.trend, began: now, before: w.fastest}
+	*w = Window{
+		open: w.open, size: min(w.size+growth*saved, goal), goal: goal, rate: rate, trend: w.trend, began: now, before: w.fastest,
+		unanswered: int(kept * float64(w.unanswered)),
+	}
 }
 
 // A trend tells a full link from a longer route. A route raises the round trip once, and a full link as often as the window grows.

@@ -103,7 +103,8 @@ func TestRepeatsOpenTheWindowAsFarAsSavesHad(t *testing.T) {
 	now := time.Now()
 	play(&w, now, 3*time.Second, 200*time.Millisecond)
 	before, most := w.Room(), 0
-	w.Shrink()
+	w.Take(before)
+	w.Drop(before)
 	now = now.Add(3 * time.Second)
 	for range 20 {
 		sent, room := now, w.Room()
