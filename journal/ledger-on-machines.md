@@ -80,3 +80,7 @@ the size of writes, the pace of catching up, or applying? One machine has no sto
 ## Sixth set
 
 The question, written before the runs: with large writes, a chain that drops its slow hop and shorter entries, what is still missed through the loss of a zone, and why? The records are real ones.
+
+## Seventh set
+
+The questions, written before the runs: does a brake for lagging followers miss fewer than none, where followers really lag? And what do the archive, the backup and the index cost at the full rate? A ninth machine is the S3 server.
