@@ -38,6 +38,9 @@ const (
 	Life = time.Second
 	// A rush brings over so many times the known capacity, and leastRush more. A flood brings over so many times.
 	rush, leastRush, flood = 1.15, 100, 4
+	// A leap that meets a pause brings that much too, and its queue goes by itself. So the leader limits a short queue only under
+	// a steepRush. One coordinator cannot wait for that, since the first to cut hides the rush from the others.
+	steepRush = 1.35
 	// A queue is going away while so many times more is served than arrives.
 	goingAway = 1.08
 	// A wait grows once it has risen in so many steps in a row. A pause or a longer route raises it only once.
@@ -48,8 +51,6 @@ const (
 	liftAfter = time.Second
 	// The service has followed a cut once it is down to this share, which is more than noise.
 	followedTo = 0.75
-	// Under a standing queue nothing shows that a floor is too high, so it fades towards the least wait in about floorLife.
-	floorLife = 20 * time.Second
 	// The usual wait follows a rise so many times slower than time passes.
 	usualSlowness = 50
 )
@@ -62,8 +63,8 @@ type Bank struct {
 	Kind
 	// Overflowing is set while the resource knows that it is full. A wait is then a queue for certain.
 	Overflowing bool
-	// Rehearses says that users act on Grant.Dummies.
-	Rehearses bool
+	// Shared says that it is the leader's. Its users act on Grant.Dummies.
+	Shared bool
 	// CheckCost is the work of a whole check, for the cores.
 	CheckCost float64
 
@@ -73,13 +74,14 @@ type Bank struct {
 
 	service  service
 	capacity float64 // the most work a second that it has lately served, or what it served to a queue since
-	// least is the shortest wait yet, usual the wait before any recent rise, and rises counts the steps of that rise.
-	queue, floor, least, usual time.Duration
-	rises                      int
+	// usual is the wait before any recent rise, and rises counts the steps of that rise.
+	queue, floor, usual time.Duration
+	rises               int
 	// stood is how long a long queue has not been going away, and fitted how long the demand has been within the budget.
 	stood, fitted time.Duration
 	cut           cut
 	recovery      recovery
+	drain         drain
 	limited       bool
 	burst         burst
 	forecast      forecast
@@ -128,8 +130,8 @@ func (b *Bank) Stalled() { b.stood = b.patience }
 func (b *Bank) resume(now time.Duration, first Claim) {
 	floor := cmp.Or(first.floor, b.Long)
 	*b = Bank{
-		Kind: b.Kind, Overflowing: b.Overflowing, Rehearses: b.Rehearses, CheckCost: b.CheckCost, claims: b.claims, steppedAt: now - b.Step, usual: b.usual,
-		capacity: first.capacity, floor: floor, least: floor, limited: first.limited,
+		Kind: b.Kind, Overflowing: b.Overflowing, Shared: b.Shared, CheckCost: b.CheckCost, claims: b.claims, steppedAt: now - b.Step, usual: b.usual,
+		capacity: first.capacity, floor: floor, limited: first.limited,
 		forecast: forecast{ahead: first.ceiling > 0, ceiling: first.ceiling, debt: first.debt},
 	}
 	if first.ceiling > 0 {
@@ -152,13 +154,12 @@ func (b *Bank) step(now, elapsed time.Duration) {
 		b.limited, b.burst = true, burst{now + b.delay(), b.capacity}
 	}
 	b.watchStall(now, elapsed)
-	b.watchCut(now, elapsed)
-	b.budget = b.steer()
+	if b.watchDrain(now, elapsed); !b.drain.open() {
+		b.watchCut(now, elapsed)
+	}
+	b.budget = b.steer(now)
 	b.lift(now, elapsed, full)
 	b.foresee(now, elapsed)
-	if foreseen := b.foreseen(); foreseen > 0 {
-		b.budget = min(cmp.Or(b.budget, foreseen), foreseen)
-	}
 }
 
 // lift ends a limit that is not needed.
@@ -170,7 +171,7 @@ func (b *Bank) lift(now, elapsed time.Duration, full bool) {
 		b.limited, b.capacity = false, max(b.capacity, b.burst.capacity)
 	}
 	// A load just over the capacity would take seconds to build a queue that is limited again.
-	marginal := b.queue > b.Short/2 && b.all.Demand > b.asks(b.capacity)/rush
+	marginal := (b.queue > b.Short/2 || now < b.drain.fullUntil) && b.all.Demand > b.asks(b.capacity)/rush
 	if b.fitted += elapsed; full || marginal || b.all.Demand > b.budget {
 		b.fitted = max(min(b.fitted-elapsed*5/4, liftAfter/2), 0) // Noise in the demand does not start it over.
 	}
@@ -227,7 +228,7 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 	if wait == 0 { // Nothing has been served yet.
 		return
 	}
-	b.floor, b.least = min(b.floor, wait), min(b.least, wait)
+	b.floor = min(b.floor, wait)
 	b.usual += min(wait-b.usual, elapsed/usualSlowness)
 	// Jitter holds work open too, and the rate lags behind a leap. So no queue counts for much more than has been waited.
 	b.queue = max(min(timeFor(b.all.Open, b.pace())-b.floor, 3*(wait-b.floor)), 0)
@@ -252,7 +253,11 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 // carry. Any other load would have fitted a moment ago, so its queue may pass, for as long as no check would be late.
 func (b *Bank) full() bool {
 	all, carried := &b.all, rush*b.capacity+leastRush
-	rushed := all.Arrived > carried && all.Demand > carried*b.leastAsks && all.Wait-b.usual > b.Short
+	steep := carried
+	if b.Shared {
+		steep = steepRush*b.capacity + leastRush
+	}
+	rushed := all.Arrived > steep && all.Demand > steep*b.leastAsks && all.Wait-b.usual > b.Short
 	// On a long route a window that opens raises the wait too, for a few round trips.
 	grows := b.rises >= growingSteps+int(2*min(b.floor, b.usual)/b.Step)
 	// On a thin link answers come too far apart to show the growth.
@@ -283,7 +288,6 @@ func (b *Bank) watchCut(now, elapsed time.Duration) {
 	}
 	if b.busy() && b.service.steps[0] > 0 && now >= b.recovery.shownAt {
 		Smooth(&b.capacity, b.service.rate, elapsed, b.floor+rateSteps*b.Step)
-		b.floor -= time.Duration(float64(b.floor-b.least) * elapsed.Seconds() / floorLife.Seconds())
 	}
 }
 
@@ -291,9 +295,14 @@ func (b *Bank) watchCut(now, elapsed time.Duration) {
 func (b *Bank) delay() time.Duration { return b.all.Lag + b.floor + 3*b.Step }
 
 // steer returns the budget that brings the queue to Short in two feedback delays. Faster would overshoot.
-func (b *Bank) steer() float64 {
+func (b *Bank) steer(now time.Duration) float64 {
 	work := b.pace() * (1 + float64(b.Short-b.queue)/float64(2*b.delay()))
-	if b.queue < b.Short/4 {
+	switch {
+	case now < b.drain.cutUntil:
+		work = min(work, (1-drainDepth)*b.pace())
+	case b.drain.open():
+		work = min(work, b.pace())
+	case b.queue < b.Short/4:
 		work = max(work, rush*b.service.rate)
 	}
 	return max(b.asks(work), LeastBudget/(1+b.queue.Seconds()))
@@ -308,7 +317,7 @@ func (b *Bank) grant(claim Claim) Grant {
 	g := Grant{Capacity: b.capacity, Wait: b.all.Wait, Floor: b.floor, Overflowing: b.Overflowing}
 	g.ceiling, g.debt = b.forecast.ceiling, b.forecast.debt
 	g.Dummies = b.forecast.dummies * min(claim.Demand/max(b.all.Demand, 1), 1)
-	if b.budget > 0 {
+	if budget := stricter(b.budget, b.foreseen()); budget > 0 {
 		demands := make([]float64, 0, len(b.claims))
 		for _, c := range b.claims {
 			demands = append(demands, c.Demand)
@@ -317,7 +326,11 @@ func (b *Bank) grant(claim Claim) Grant {
 		if f := &b.forecast; f.ahead && f.ceiling > 0 {
 			assured = f.ceiling
 		}
-		g.Budget, g.Assured = Level(b.budget, demands), max(Level(assuredShare*assured, demands), LeastBudget)
+		g.Budget, g.Prompt = Level(budget, demands), Level(b.budget, demands)
+		g.Assured = max(Level(assuredShare*assured, demands), LeastBudget)
 	}
 	return g
 }
+
+// stricter returns the lower of two budgets.
+func stricter(x, y float64) float64 { return min(cmp.Or(x, y), cmp.Or(y, x)) }

@@ -128,7 +128,7 @@ func TestABudgetIsDividedMaxMinFairly(t *testing.T) {
 }
 
 func TestAGrantCrossesTheWire(t *testing.T) {
-	sent, got := Grant{Budget: 0.5, Assured: 2, Capacity: 3, Dummies: 4, Wait: 5, Floor: 6, Overflowing: true, ceiling: 7, debt: 8}, Grant{}
+	sent, got := Grant{Budget: 0.5, Prompt: 1.5, Assured: 2, Capacity: 3, Dummies: 4, Wait: 5, Floor: 6, Overflowing: true, ceiling: 7, debt: 8}, Grant{}
 	r := codec.NewReader(Append(nil, &sent))
 	Read(&r, &got)
 	require.NoError(t, r.Close())
@@ -136,7 +136,7 @@ func TestAGrantCrossesTheWire(t *testing.T) {
 }
 
 func FuzzAnyClaimGetsAFiniteGrant(f *testing.F) {
-	f.Add(Append(nil, new(afterAStall.After(Grant{Budget: 1, Capacity: mostRate}))))
+	f.Add(Append(nil, new(afterAStall.After(Grant{Budget: 1, Prompt: 1, Capacity: mostRate}))))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var claim Claim
 		r := codec.NewReader(b)

@@ -19,7 +19,7 @@ var FromLeader = version.Since(version.V4, "one budget of saves for all coordina
 
 // A Claim is one user's word on its load. Rates are a second.
 type Claim struct {
-	// Demand is the rate of asks, Taken that of the admitted ones, and Admitted that of those whose work is due.
+	// Demand is the rate of asks, Taken that of the admitted ones that Budget covers, and Admitted that of all whose work is due.
 	Demand, Taken, Admitted float64
 	// Arrived is a rate of work, and MeanArrived the same over the longer time that Admitted is taken over.
 	Arrived, MeanArrived float64
@@ -45,7 +45,7 @@ type Claim struct {
 func (c Claim) After(last Grant) Claim {
 	c.capacity, c.ceiling, c.debt = last.Capacity, last.ceiling, last.debt
 	c.floor = last.Floor
-	c.limited = last.Budget > 0
+	c.limited = last.Prompt > 0
 	return c
 }
 
@@ -53,6 +53,8 @@ func (c Claim) After(last Grant) Claim {
 type Grant struct {
 	// Budget is how many asks a second the user may admit, or 0 for any number.
 	Budget float64
+	// Prompt takes its place for tenants whose checks come back at once. Their work shows in the queue, so no forecast limits them.
+	Prompt float64
 	// Assured is what modest tenants share, in asks a second, while the budget is cut to work off the others' queue.
 	Assured float64
 	// Capacity is the work a second that the whole resource is known to serve.
@@ -99,7 +101,7 @@ func (c *Claim) fields() ([]*float64, []*time.Duration, *bool) {
 }
 
 func (g *Grant) fields() ([]*float64, []*time.Duration, *bool) {
-	return []*float64{&g.Budget, &g.Assured, &g.Capacity, &g.Dummies, &g.ceiling, &g.debt}, []*time.Duration{&g.Wait, &g.Floor}, &g.Overflowing
+	return []*float64{&g.Budget, &g.Prompt, &g.Assured, &g.Capacity, &g.Dummies, &g.ceiling, &g.debt}, []*time.Duration{&g.Wait, &g.Floor}, &g.Overflowing
 }
 
 // A Message is a *Claim or a *Grant.

@@ -49,7 +49,7 @@ func (b *Bank) foresee(now, elapsed time.Duration) {
 	if f.ahead { // Or each submission would make room for an ask.
 		most /= 2
 	}
-	if f.ahead = all.Out > most; b.Rehearses {
+	if f.ahead = all.Out > most; b.Shared {
 		b.rehearse(now, elapsed)
 	}
 }

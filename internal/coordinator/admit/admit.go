@@ -37,9 +37,6 @@ type Refusal struct {
 // Refused reports whether the ask must be answered with retry-later.
 func (r Refusal) Refused() bool { return r.Cause != "" }
 
-// The lag is a mean of about lagChecks checks, in which none counts for more than longestLag.
-const lagChecks, longestLag = 200, 3 * time.Second
-
 // renewEvery is how soon a grant from the leader takes effect.
 const renewEvery = 25 * ms
 
@@ -78,7 +75,7 @@ type Controller struct {
 	ledger    *queued
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
-	lag       time.Duration // from an ask to its submission
+	lags      lags
 }
 
 // New returns a controller with every limiter open.
@@ -87,10 +84,11 @@ func New(cfg Config) *Controller {
 	ledger := &queued{read: cfg.Ledger, leader: cfg.Leader, bank: credit.NewBank(credit.Ledger), out: out}
 	cores := &queued{read: cfg.Cores, bank: credit.NewBank(credit.Cores), out: out}
 	cores.bank.CheckCost = cfg.CheckCost
+	own := []*limiter{newLimiter(LedgerBusy, ledger, renewEvery), newLimiter(CoordinatorBusy, cores, renewEvery)}
+	own[0].prompt, own[1].prompt = out.prompt, out.prompt
 	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
-		own: []*limiter{newLimiter(LedgerBusy, ledger, renewEvery), newLimiter(CoordinatorBusy, cores, renewEvery)},
-		out: out, ledger: ledger,
+		own: own, out: out, ledger: ledger,
 	}
 }
 
@@ -127,9 +125,9 @@ func (c *Controller) Submitted(tenant string, lag time.Duration) {
 	defer c.mu.Unlock()
 	now := c.now()
 	c.out.submitted(now, tenant, lag)
-	c.own[0].update(now, c.lag)               // The leader must hear of these saves, even if nobody asks here.
+	c.own[0].update(now, c.lags.felt())       // The leader must hear of these saves, even if nobody asks here.
 	if !c.own[0].held() && !c.own[1].held() { // Checks that a pause or a queue has held up would slow its draining.
-		c.lag += (min(max(lag, 0), longestLag) - c.lag) / lagChecks
+		c.lags.note(lag)
 	}
 }
 
@@ -198,7 +196,7 @@ func (c *Controller) HasRoom(tenant string, verifier Verifier) bool {
 		return true
 	}
 	now := c.now()
-	l.update(now, c.lag)
+	l.update(now, c.lags.felt())
 	return l.refuses(now, l.account(tenant), false) == ""
 }
 
@@ -231,7 +229,7 @@ func (c *Controller) Load(resource Cause) (most Load) {
 		if l.cause != resource {
 			continue
 		}
-		l.update(c.now(), c.lag)
+		l.update(c.now(), c.lags.felt())
 		load := Load{l.Wait, min(l.Floor, l.Wait), l.Budget, min(l.pressure(), mostPressure)}
 		if l.Budget > 0 || l.stalled {
 			load.Pressure = 1
@@ -245,7 +243,7 @@ func (c *Controller) Load(resource Cause) (most Load) {
 
 func (c *Controller) refusalOf(now time.Duration, tenant string, limiters []*limiter, overdraw bool) (r Refusal) {
 	for _, l := range limiters {
-		l.update(now, c.lag)
+		l.update(now, c.lags.felt())
 		if cause := l.refuses(now, l.account(tenant), overdraw); cause != "" && !r.Refused() {
 			r = refuse(c.blame(cause), 0)
 		}

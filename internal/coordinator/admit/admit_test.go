@@ -140,7 +140,7 @@ func (f fixed) grant(time.Duration, use) (credit.Grant, bool) { return credit.Gr
 
 func (l *limiter) fix(now time.Duration, budget float64) {
 	l.resource = fixed{Budget: budget}
-	l.divide(now, budget, 0)
+	l.divide(now, credit.Grant{Budget: budget}, nil)
 }
 
 func TestASubjectIsToldHowLongToWait(t *testing.T) {
@@ -179,7 +179,7 @@ func TestAQueueIsNotTakenForSlowChecks(t *testing.T) {
 	c.Submitted("northline", time.Hour)
 	c.own[1].Wait = time.Second
 	c.Submitted("northline", time.Hour)
-	assert.Equal(t, longestLag/lagChecks, c.lag)
+	assert.Equal(t, longestLag/lagChecks, c.lags.felt())
 }
 
 func TestMemoryDoesNotGrowWithPastTenants(t *testing.T) {

@@ -19,6 +19,7 @@ type use struct {
 	span   time.Duration
 	demand float64 // asks a second
 	taken  int
+	spared float64 // of those: see shares
 	// lag is how long an admitted ask takes to be submitted.
 	lag time.Duration
 }
@@ -28,6 +29,8 @@ type limiter struct {
 	cause    Cause
 	resource resource
 	every    time.Duration // how often the grant is renewed
+	// prompt reports whether a tenant's checks come back at once. It is nil if the resource has no forecast.
+	prompt func(tenant string) bool
 
 	shares
 	credit.Grant
@@ -46,10 +49,10 @@ func (l *limiter) update(now, lag time.Duration) {
 		return
 	}
 	l.tally(now, elapsed)
-	l.Grant, l.stalled = l.resource.grant(now, use{elapsed, l.demand, l.taken, lag})
+	l.Grant, l.stalled = l.resource.grant(now, use{elapsed, l.demand, l.taken, l.spared, lag})
 	l.grantedAt = now
-	l.taken = 0
-	l.divide(now, l.Budget, l.Assured)
+	l.taken, l.spared = 0, 0
+	l.divide(now, l.Grant, l.prompt)
 }
 
 // pressure is the queue as a share of the longest that is tolerated.

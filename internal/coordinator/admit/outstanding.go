@@ -11,6 +11,9 @@ const (
 	// Each challenge that is submitted vouches for at most so many others of its second having been abandoned.
 	mostAbandoned = 2
 
+	// A tenant is prompt if it has no more challenges out than it got and submitted in the last promptSeconds.
+	promptSeconds = 3
+
 	lifeSeconds = int64(api.ChallengeLife / time.Second)
 )
 
@@ -88,6 +91,19 @@ func (o *outstanding) advance(now time.Duration) {
 		return !live
 	})
 	o.second, o.abandoning = second, abandoned/max(issued, 1)
+}
+
+// prompt reports whether a tenant's checks come back so soon that a queue would warn of too many.
+func (o *outstanding) prompt(tenant string) bool {
+	t := o.tabs[tenant]
+	if t == nil {
+		return false
+	}
+	back := 0
+	for second := max(o.second-promptSeconds+1, 0); second <= o.second; second++ {
+		back += t.cohorts[second%lifeSeconds].submitted
+	}
+	return back > 0 && t.issued-t.submitted-t.idle <= back
 }
 
 func (o *outstanding) tab(tenant string) *tab {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -75,6 +76,37 @@ func TestChallengesThatAreNeverSubmittedDoNotHoldATenantBackForGood(t *testing.T
 	large, _ := s.beside(steady(0, 155, 2000))
 	t.Log(large.admitted, s.dummies)
 	assert.Equal(t, 1.0, large.admittedShare(58, 155))
+}
+
+func TestChallengesThatAreNeverSubmittedHoldNoOtherTenantBack(t *testing.T) {
+	for name, s := range map[string]sim{"the ledger": {link: 2000, coordinators: 1}, "three coordinators": {link: 2000}, "the cores": {cores: 4000, coordinators: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			leaving := &flow{tenant: "eastline", rate: steady(5, 60, 5000), abandons: true}
+			prompt := &flow{tenant: "northline", rate: steady(0, 60, 1600)}
+			s.seconds, s.flows = 60, []*flow{leaving, prompt}
+			s.run()
+			t.Log(prompt.admitted[:60], leaving.admitted[:60])
+			assert.Greater(t, prompt.admittedShare(0, 60), 0.99)
+		})
+	}
+}
+
+func TestSlowProversGetTheirShareBesideAPromptTenant(t *testing.T) {
+	for _, rate := range []float64{1600, 5000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			slow := &flow{tenant: "eastline", rate: steady(5, 45, 5000), hold: 10 * time.Second}
+			prompt := &flow{tenant: "northline", rate: steady(0, 60, rate)}
+			s := sim{link: 2000, seconds: 60, flows: []*flow{slow, prompt}}
+			s.run()
+			t.Log(slow.longest(), prompt.longest(), prompt.verdicts[:60], slow.verdicts[:60], slow.admitted[:45])
+			assert.Less(t, max(slow.longest(), prompt.longest()), 2*time.Second)
+			assert.Greater(t, sum(slow.verdicts, 20, 50)/30, 0.4*s.link)
+			assert.Greater(t, sum(prompt.verdicts, 20, 50)/30, 0.4*s.link)
+			assert.Greater(t, (sum(slow.verdicts, 20, 50)+sum(prompt.verdicts, 20, 50))/30, 0.95*s.link)
+		})
+	}
 }
 
 // issue gives a tenant challenges at a rate, and submits none.

@@ -39,17 +39,17 @@ type queued struct {
 	claim             credit.Claim
 	claimedAt         time.Duration
 	own               credit.Grant
-	apart             bool // It follows its own grant, since its work waits far longer than the others'.
+	apart             bool // Any limit is its own: its work waits far longer than the others', or the leader's last word set none.
 	silent, waryUntil time.Duration
 	piledUp           int     // work that has arrived since any was served
 	due               float64 // admitted asks a second whose work would be arriving now
 	worked            float64 // work a second, over about the time that Busy is taken over
-	taken             int     // asks since the last claim
+	taken             float64 // asks since the last claim
 }
 
 func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
 	credit.Smooth(&q.due, float64(u.taken)/u.span.Seconds(), u.span, u.lag)
-	if q.taken += u.taken; now-q.claimedAt >= q.bank.Step {
+	if q.taken += float64(u.taken) - u.spared; now-q.claimedAt >= q.bank.Step {
 		q.measure(now, u)
 		q.claimedAt = now
 		q.own = q.bank.Claim(now, 0, q.claim.After(q.own))
@@ -80,8 +80,9 @@ func (q *queued) choose(now time.Duration) credit.Grant {
 	}
 	granted, fresh := q.leader.Grant()
 	stricter := q.own.Budget > 0 && (granted.Budget == 0 || q.own.Budget < granted.Budget)
-	q.apart = fresh && stricter && q.claim.Wait > granted.Wait+q.bank.Long
-	if !fresh || q.apart || stricter && now < q.waryUntil {
+	slower := fresh && stricter && q.claim.Wait > granted.Wait+q.bank.Long
+	q.apart = slower || granted.Budget == 0 && granted.Wait > 0
+	if !fresh || slower || stricter && now < q.waryUntil {
 		return q.own
 	}
 	return granted
@@ -107,11 +108,11 @@ func (q *queued) measure(now time.Duration, u use) {
 		c.Wait = r.Silent
 	case r.Silent == 0 && max(r.Span, now-q.claimedAt) > credit.Life: // It is idle.
 		*c = credit.Claim{}
-		q.own.Budget = 0
+		q.own.Budget, q.own.Prompt = 0, 0
 	}
 	span := (now - q.claimedAt).Seconds()
 	q.out.advance(now)
-	c.Demand, c.Taken, q.taken = u.demand, float64(q.taken)/span, 0
+	c.Demand, c.Taken, q.taken = u.demand, q.taken/span, 0
 	c.Served, c.Open = float64(r.Served+r.Dummies)/span, float64(r.Open)
 	if q.bank.Kind == credit.Cores { // Requests that lie unread in the kernel show only in the wait.
 		c.Open = max(c.Open, c.Served*c.Wait.Seconds())

@@ -150,15 +150,33 @@ func TestASlowCoordinatorDoesNotBlameTheLedger(t *testing.T) {
 		"only its own wait":  {granting{Wait: quick.Wait}, quick, slow, CoordinatorBusy},
 		"its cores are full": {granting{Budget: 10, Wait: slow.Wait}, slow, slow, CoordinatorBusy},
 	} {
-		var now time.Duration
-		controller := New(Config{
-			Now: func() time.Duration { return now }, Leader: c.leader,
-			Cores: func() meter.Reading { return withOpen(c.cores) }, Ledger: func() meter.Reading { return withOpen(c.saves) },
-		})
-		var last Refusal
-		for ; now < time.Second; now += ms {
-			last = cmp.Or(controller.Admit("northline", now.String(), 200), last)
-		}
-		assert.Equal(t, c.cause, last.Cause, name)
+		assert.Equal(t, c.cause, causeWith(c.leader, c.cores, c.saves), name)
 	}
+}
+
+// stale is a leader that has not been heard for a while.
+type stale struct{ granting }
+
+func (s stale) Grant() (credit.Grant, bool) { return credit.Grant(s.granting), false }
+
+// Clients take the ledger's name for final, and a coordinator that has been away knows only its own backlog.
+func TestOnlyTheLeaderSaysThatTheLedgerIsFull(t *testing.T) {
+	slow := meter.Reading{Span: 50 * ms, Arrived: 50, Served: 20, Wait: 2 * time.Second, Backlog: 2 * time.Second}
+	for last, cause := range map[granting]Cause{{Wait: 5 * ms}: CoordinatorBusy, {Wait: time.Second, Budget: 10}: LedgerBusy, {}: LedgerBusy} {
+		assert.Equal(t, cause, causeWith(stale{last}, meter.Reading{Span: 50 * ms}, slow), last)
+	}
+}
+
+// causeWith returns that of the last refusal in a second of such readings.
+func causeWith(leader Leader, cores, saves meter.Reading) Cause {
+	var now time.Duration
+	controller := New(Config{
+		Now: func() time.Duration { return now }, Leader: leader,
+		Cores: func() meter.Reading { return withOpen(cores) }, Ledger: func() meter.Reading { return withOpen(saves) },
+	})
+	var last Refusal
+	for ; now < time.Second; now += ms {
+		last = cmp.Or(controller.Admit("northline", now.String(), 200), last)
+	}
+	return last.Cause
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -25,6 +26,7 @@ type account struct {
 	bucket *rate.Limiter // nil while there is no limit
 	asked  int           // since the last tally
 	demand float64       // asks a second
+	prompt bool          // Its checks come back at once.
 	// turnedAway counts its asks that were read and not admitted.
 	turnedAway int
 	// Until batchUntil, it may overdraw a shallow resource by a batch.
@@ -33,12 +35,14 @@ type account struct {
 
 // shares divide a budget between tenants, max-min fairly.
 type shares struct {
-	accounts map[string]*account
-	shallow  bool    // the resource turns a batch away, unless that has priority
-	level    float64 // asks a second for any one tenant, or 0 for no limit
-	assured  float64 // the same for a modest tenant, if it is more
-	demand   float64 // of all tenants
-	taken    int     // since its reader last cleared it
+	accounts    map[string]*account
+	shallow     bool    // the resource turns a batch away, unless that has priority
+	level       float64 // asks a second for any one tenant, or 0 for no limit
+	promptLevel float64 // the same for a prompt tenant
+	assured     float64 // and for a modest one, if it is more
+	demand      float64 // of all tenants
+	taken       int     // since its reader last cleared it
+	spared      float64 // how many of those were over the level, and taken by prompt tenants
 }
 
 func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
@@ -52,28 +56,35 @@ func (s *shares) account(tenant string) *account {
 	return a
 }
 
-func (s *shares) burst() int { return max(int(s.level*burst.Seconds()), leastBurst) }
+func (s *shares) levelOf(a *account) float64 {
+	if a.prompt {
+		return s.promptLevel
+	}
+	return s.level
+}
+
+func (s *shares) burst(a *account) int { return max(int(s.levelOf(a)*burst.Seconds()), leastBurst) }
 
 // rateOf spares a modest tenant the cut that works off a queue. Its saves take their turns ahead of that queue.
 func (s *shares) rateOf(a *account) float64 {
 	if s.modest(a) {
-		return max(s.level, s.assured)
+		return max(s.levelOf(a), s.assured)
 	}
-	return s.level
+	return s.levelOf(a)
 }
 
 // burstOf lets a tenant that is under its share ask in whole batches.
 func (s *shares) burstOf(a *account) int {
 	if a.demand < s.rateOf(a) && !s.shallow {
-		return max(s.burst(), api.MaxBatch)
+		return max(s.burst(a), api.MaxBatch)
 	}
-	return s.burst()
+	return s.burst(a)
 }
 
 // hasRoom reports whether the tenant is within its rate. If it may overdraw, it gets a second burst.
 // A modest tenant's passes have priority, so a shallow resource takes one batch of them from a tenant that owes nothing.
 func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
-	if s.level == 0 {
+	if s.levelOf(a) == 0 {
 		return true
 	}
 	if a.bucket == nil {
@@ -86,12 +97,15 @@ func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
 	if s.shallow && tokens >= float64(a.bucket.Burst()) && s.modest(a) {
 		a.batchUntil = now + batchSpan
 	}
-	return tokens > 0 || overdraw && tokens > -float64(s.burst()) || now < a.batchUntil && tokens > -api.MaxBatch
+	return tokens > 0 || overdraw && tokens > -float64(s.burst(a)) || now < a.batchUntil && tokens > -api.MaxBatch
 }
 
 func (s *shares) take(now time.Duration, a *account) {
 	if s.taken++; a.bucket != nil {
 		a.bucket.ReserveN(instant(now), 1)
+	}
+	if rate := min(cmp.Or(s.promptLevel, a.demand), a.demand); a.prompt && s.level > 0 && rate > s.level {
+		s.spared += 1 - s.level/rate
 	}
 }
 
@@ -115,22 +129,30 @@ func (s *shares) tally(now, elapsed time.Duration) {
 	s.demand = total
 }
 
-// divide sets the tenants' rates, or lifts them if the budget is 0. Modest tenants share at least what is assured.
-func (s *shares) divide(now time.Duration, budget, assured float64) {
-	if budget == 0 && s.level == 0 {
+// divide sets the tenants' rates, or lifts those whose budget is 0. Modest tenants share at least what is assured.
+func (s *shares) divide(now time.Duration, g credit.Grant, prompt func(tenant string) bool) {
+	if g.Budget == 0 && s.level == 0 {
 		return
 	}
 	var all, modest []float64
-	for _, a := range s.accounts {
-		all = append(all, a.demand)
-		if s.modest(a) {
+	for tenant, a := range s.accounts {
+		a.prompt = g.Prompt != g.Budget && prompt != nil && prompt(tenant)
+		if all = append(all, a.demand); s.modest(a) {
 			modest = append(modest, a.demand)
 		}
 	}
-	s.level = credit.Level(budget, all)
-	s.assured = credit.Level(assured, modest)
+	s.level, s.assured = credit.Level(g.Budget, all), credit.Level(g.Assured, modest)
+	all = all[:0]
 	for _, a := range s.accounts {
-		if budget == 0 {
+		if a.prompt {
+			all = append(all, a.demand)
+		} else {
+			all = append(all, min(a.demand, s.level))
+		}
+	}
+	s.promptLevel = credit.Level(g.Prompt, all)
+	for _, a := range s.accounts {
+		if s.levelOf(a) == 0 {
 			a.bucket = nil
 		} else if a.bucket != nil {
 			a.bucket.SetLimitAt(instant(now), rate.Limit(s.rateOf(a)))

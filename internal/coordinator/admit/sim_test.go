@@ -29,7 +29,9 @@ const (
 	lease, electionTime = 175 * ms, 300 * ms
 	// A client submits to another coordinator after so long without an answer.
 	clientPatience = 1500 * ms
-	mostSeconds    = 160
+	// It leaves a coordinator that has fallen silent after clientWatch.
+	clientWatch = 300 * ms
+	mostSeconds = 160
 )
 
 var otherSeed = flag.Uint64("seed", 0, "play the simulation with other draws")
@@ -144,6 +146,19 @@ type site struct {
 	rehearsal            window.Rehearsal
 	dummiesSaved         int     // since the last reading
 	busy                 float64 // the share of its cores that is in use
+	// Its host takes all of its cores in stalls, and what reaches it meanwhile lies unread.
+	stalls []span
+	unread []func()
+}
+
+func (c *site) stalled() bool { return c.sim.during(c.stalls) }
+
+func (c *site) hear(do func()) {
+	if c.stalled() || len(c.unread) > 0 {
+		c.unread = append(c.unread, do)
+	} else {
+		do()
+	}
 }
 
 // Claim crosses to the leader and back by the connection of the saves.
@@ -154,9 +169,9 @@ func (c *site) Claim(claim credit.Claim) {
 		if s.during(s.pauses) || s.ungranted {
 			return
 		}
-		s.bank.Rehearses = true
+		s.bank.Shared = true
 		grant := s.bank.Claim(s.now, uint64(slices.Index(s.sites, c)), claim)
-		s.cross(&c.down, s.distance/4, true, func() { c.granted, c.grantedAt = grant, s.now })
+		s.cross(&c.down, s.distance/4, true, func() { c.hear(func() { c.granted, c.grantedAt = grant, s.now }) })
 	})
 }
 
@@ -177,13 +192,15 @@ type flow struct {
 	rate      [][2]float64 // [second, asks a second], joined by straight lines
 	subject   string       // empty for a new subject each time
 	verifiers []*model
-	retries   bool // it comes back when it is told to
-	abandons  bool // it submits nothing
+	retries   bool          // it comes back when it is told to
+	abandons  bool          // it submits nothing
+	hold      time.Duration // between measuring and submitting, besides the simulation's
 
 	asked, admitted, good [mostSeconds]int // by the second of the ask
 	verdicts              [mostSeconds]int // good ones, by their own second
 	delays                [mostSeconds][]time.Duration
 	waits                 map[time.Duration]int
+	refused               map[Cause]int
 }
 
 func (f *flow) rateAt(second float64) float64 {
@@ -271,6 +288,16 @@ type sim struct {
 	taken float64
 	// In a stall the leader has no core. It loses nothing, and stays the leader.
 	stalls []span
+	// hosts gives each coordinator its own stalls. In relayStalls a follower that saves wait for has no core.
+	hosts       func(coordinator int) []span
+	relayStalls []span
+	// In dips the link has half of its capacity. Each save takes longer by drag at the link's full rate, as its batches grow.
+	dips []span
+	drag time.Duration
+	// While a zone is away, its third of the coordinators gets nothing, and what they held is submitted again elsewhere.
+	away span
+	// A client tries so many other coordinators when one says that it alone is full.
+	spareTries int
 	// If there is a takeover, half of the coordinators get all the load during it, and the others all the rest of the time.
 	takeover span
 	// coldTrips is how many round trips the link then takes to reach its rate, as new TCP connections do.
@@ -296,6 +323,7 @@ type sim struct {
 	rng       *rand.Rand
 	sites     []*site
 	wire      line
+	used      float64         // the share of the link
 	sent      []func()        // for each save that has reached the link, what becomes of it if the leader changes
 	queued    []time.Duration // the link's queue, tick by tick
 	elections int
@@ -312,6 +340,9 @@ func (s *sim) after(d time.Duration, do func()) { s.later[s.now+d] = append(s.la
 
 func (s *sim) any() *site {
 	sites := s.sites
+	if s.away.has(s.now) {
+		sites = sites[len(sites)/3:]
+	}
 	if half := len(sites) / 2; s.takeover.has(s.now) {
 		sites = sites[half:]
 	} else if s.takeover.length > 0 {
@@ -326,8 +357,14 @@ func (s *sim) run() {
 	if s.coordinators == 0 {
 		s.coordinators = 3
 	}
-	for range s.coordinators {
+	for i := range s.coordinators {
 		c := &site{sim: s}
+		if s.hosts != nil {
+			c.stalls = s.hosts(i)
+		}
+		if s.away.length > 0 && i < s.coordinators/3 {
+			c.stalls = append(c.stalls, s.away)
+		}
 		c.Controller = New(Config{
 			Leader:    c,
 			Now:       func() time.Duration { return s.now },
@@ -350,7 +387,7 @@ func (s *sim) run() {
 		s.sites = append(s.sites, c)
 	}
 	for _, f := range s.flows {
-		f.waits = map[time.Duration]int{}
+		f.waits, f.refused = map[time.Duration]int{}, map[Cause]int{}
 	}
 	for ; s.now < time.Duration(s.seconds+1)*time.Second+s.hold; s.now += tick {
 		events := s.later[s.now]
@@ -380,6 +417,16 @@ func (s *sim) during(spans []span) bool {
 	return slices.ContainsFunc(spans, func(p span) bool { return p.has(s.now) })
 }
 
+// leftOf is how much longer the spans last that have begun.
+func (s *sim) leftOf(spans []span) (left time.Duration) {
+	for _, p := range spans {
+		if p.has(s.now) {
+			left = max(left, p.from+p.length-s.now)
+		}
+	}
+	return left
+}
+
 // inATick is the work that a capacity does in one tick.
 func (s *sim) inATick(capacity float64) float64 {
 	if capacity == 0 {
@@ -388,24 +435,35 @@ func (s *sim) inATick(capacity float64) float64 {
 	return capacity * tick.Seconds() * (0.5 + s.rng.Float64())
 }
 
+func (s *sim) workAt(c *site, paused bool) {
+	unread := c.unread
+	c.unread = nil
+	for _, do := range unread {
+		do()
+	}
+	if s.now-c.claimedAt >= 400*ms {
+		c.Claim(credit.Claim{}) // as an idle client does
+	}
+	if !s.during(s.coreStalls) {
+		work := s.inATick(s.cores)
+		left := c.submissions.serve(c.asks.serve(work))
+		credit.Smooth(&c.busy, (work-left)/(max(s.cores, 1)*tick.Seconds()), tick, 400*ms)
+	}
+	for ; !paused && len(c.unsent) > 0 && (s.noWindow || c.window.Room() > 0); c.unsent = c.unsent[1:] {
+		s.send(c, c.unsent[0])
+	}
+	s.rehearse(c, paused)
+}
+
 func (s *sim) work() {
 	for i, m := range s.fleet {
 		m.advance((s.now+time.Duration(17*i)*tick)%beat.Interval == 0, s.rng)
 	}
 	paused := s.during(s.pauses)
 	for _, c := range s.sites {
-		if s.now-c.claimedAt >= 400*ms {
-			c.Claim(credit.Claim{}) // as an idle client does
+		if !c.stalled() {
+			s.workAt(c, paused)
 		}
-		if !s.during(s.coreStalls) {
-			work := s.inATick(s.cores)
-			left := c.submissions.serve(c.asks.serve(work))
-			credit.Smooth(&c.busy, (work-left)/(max(s.cores, 1)*tick.Seconds()), tick, 400*ms)
-		}
-		for ; !paused && len(c.unsent) > 0 && (s.noWindow || c.window.Room() > 0); c.unsent = c.unsent[1:] {
-			s.send(c, c.unsent[0])
-		}
-		s.rehearse(c, paused)
 	}
 	if paused {
 		for _, lost := range slices.Backward(s.sent[len(s.sent)-len(s.wire.jobs):]) {
@@ -433,7 +491,12 @@ func (s *sim) work() {
 			s.window *= math.Exp2(tick.Seconds() / s.opening.Seconds())
 		}
 	}
-	if s.wire.serve(warmth * s.inATick(s.link)); s.link == 0 || s.patient {
+	if s.during(s.dips) {
+		warmth /= 2
+	}
+	waiting := len(s.wire.jobs)
+	s.wire.serve(warmth * s.inATick(s.link))
+	if credit.Smooth(&s.used, float64(waiting-len(s.wire.jobs))/(max(s.link, 1)*tick.Seconds()), tick, 200*ms); s.link == 0 || s.patient {
 		return
 	}
 	s.queued = append(s.queued, time.Duration(float64(len(s.wire.jobs))/s.link*float64(time.Second)))
@@ -457,10 +520,15 @@ func (s *sim) onCore(c *site, l *line, cost float64, done func()) {
 }
 
 func (s *sim) ask(f *flow) {
-	c, subject, priority := s.any(), f.subject, false
+	c, asked := s.any(), s.now
 	if s.apart {
 		c = s.sites[0]
 	}
+	c.hear(func() { s.answerAsk(c, f, asked, s.spareTries) })
+}
+
+func (s *sim) answerAsk(c *site, f *flow, asked time.Duration, tries int) {
+	subject, priority := f.subject, false
 	if s.requests++; subject == "" {
 		subject = strconv.Itoa(s.requests)
 	}
@@ -471,14 +539,23 @@ func (s *sim) ask(f *flow) {
 	if !refusal.Refused() {
 		priority, refusal = Place(c.Controller, f.tenant, f.verifiers)
 	}
+	if own := refusal.Cause == CoordinatorBusy || refusal.Cause == Stalled; own && tries > 0 {
+		next := s.any()
+		for next == c {
+			next = s.any()
+		}
+		s.after(s.distance, func() { next.hear(func() { s.answerAsk(next, f, asked, tries-1) }) })
+		return
+	}
 	if refusal.Refused() {
+		f.refused[refusal.Cause]++
 		if f.waits[refusal.RetryAfter]++; f.retries {
 			s.after(time.Duration(1+s.rng.IntN(retrySpread))*time.Second, func() { s.ask(f) }) // RetryAfter, but seeded
 		}
 		return
 	}
-	f.admitted[s.now/time.Second]++
-	k := &check{flow: f, asked: s.now, measured: true}
+	f.admitted[asked/time.Second]++
+	k := &check{flow: f, asked: asked, measured: true}
 	s.onCore(c, &c.asks, askCost, func() {
 		for _, m := range f.verifiers {
 			k.measured = m.serve(priority) && k.measured
@@ -486,7 +563,8 @@ func (s *sim) ask(f *flow) {
 		if s.rng.Float64() < s.abandoned || f.abandons {
 			return
 		}
-		s.after(flight/2+s.hold+time.Duration(s.rng.Int64N(int64((flight+s.hold/2)/tick)))*tick, func() {
+		hold := s.hold + f.hold
+		s.after(flight/2+hold+time.Duration(s.rng.Int64N(int64((flight+hold/2)/tick)))*tick, func() {
 			k.submitted = s.now
 			s.submit(k)
 		})
@@ -506,10 +584,15 @@ func (s *sim) submit(k *check) {
 		return // It joins the save that is waiting.
 	}
 	k.waitsAt = append(k.waitsAt, c)
-	c.Submitted(k.tenant, s.now-k.asked)
-	s.onCore(c, &c.submissions, 1-askCost, func() {
-		c.ledger.Enter(s.clock(), 1)
-		c.unsent = append(c.unsent, save{k, s.now})
+	if left := s.away.from - s.now; s.away.length > 0 && left > 0 && left < clientPatience && slices.Index(s.sites, c) < len(s.sites)/3 {
+		s.after(left+clientWatch, func() { s.submit(k) })
+	}
+	c.hear(func() {
+		c.Submitted(k.tenant, s.now-k.asked)
+		s.onCore(c, &c.submissions, 1-askCost, func() {
+			c.ledger.Enter(s.clock(), 1)
+			c.unsent = append(c.unsent, save{k, s.now})
+		})
 	})
 }
 
@@ -562,7 +645,9 @@ func (s *sim) carry(c *site, cost float64, answer, lost func()) {
 		})
 		s.wire.jobs = append(s.wire.jobs, job{cost, s.now, func() {
 			s.cross(&s.out, hop, true, func() {
-				s.cross(&s.back, hop, true, func() { s.cross(&c.down, hop, true, answer) })
+				s.cross(&s.back, hop+s.leftOf(s.relayStalls)+time.Duration(s.used*float64(s.drag)), true, func() {
+					s.cross(&c.down, hop, true, func() { c.hear(answer) })
+				})
 			})
 		}})
 	})
