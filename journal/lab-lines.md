@@ -23,7 +23,7 @@ So **the guess that a line's own work was mostly waste was wrong.** A line spins
 1. **Orders and replies are frames, encoded by hand.** A station passes replies on unread. An order has only the passes of that station's verifiers. A visit has no timer, goroutine or reflection.
 2. **A job is a coroutine,** which the line starts when nothing is due. As goroutines, a batch of jobs all ran before the next answer could leave. Stand-ins get no signatures.
 3. **A line never waits for its pool.** It used to write each reply by itself, and stopped when 64 KB were unread.
-4. **A station has the lines that its own verifiers need,** and areas weigh those too. On machines a verifier took 0.04 cores at 20 exchanges a second, 0.07 at 270 and 0.18 at 2,300, which is the curve in `verifierCores`.
+4. **A station has the lines that its own verifiers need,** and areas weigh those too. On machines a verifier took 0.04 cores at 20 exchanges a second, 0.09 at 270 and 0.2 at 2,300, which is the curve in `verifierCores`.
 5. **A host writes about 4,000 times a second at most,** however many stations there are. That wait is taken out of the trip to the backend, as far as it reaches.
 6. **Reserve lines** take orders when the others have 48 not yet started.
 
@@ -37,6 +37,21 @@ The first three were timed together, in `BenchmarkLine`, three times in turn wit
 | Late at p99 at 4,000 a second, µs | 91, 124, 143 | 41, 75, 113 |
 
 With reserves, the same overloaded pool took 94, 112 and 117 µs a check, and was 5 to 9 ms late at p99. So they trade confirmed checks for ones that are not missed, and only while a line is behind.
+
+## Five small verifiers on one machine
+
+`hot-five-small --seconds 24`, which ends before its faults, ran three times in turn on 32 quiet cores of an AMD EPYC. The product was d28a2702's on both sides. The new lab also has a cheaper generator, which gave back 1.3 cores.
+
+| At 18,000 a second | The lab of e8ba5ada | d28a2702 |
+|---|---|---|
+| Late at p99, ms | 0.86, 0.17, 0.22 | 0.046, 0.046, 0.045 |
+| Queued for a line at p99, ms | 278, 6.9, 9.2 | 4.4, 3.9, 2.9 |
+| Confirmed, % of the provable | 91.1, 95.7, 95.2 | 96.5, 96.5, 96.5 |
+| Missed in a million | 0, 0, 7,472 | 0, 0, 0 |
+| The wait at p99, ms | 397, 100, no verdict | 107, 99, 94 |
+| The machine's idle share, % | 12, 13, 14 | 18, 17, 18 |
+
+The six lines still spin on six cores, so **their CPU time has not fallen.** Fewer lines were not tried.
 
 ## What failed, or was not built
 
@@ -73,3 +88,26 @@ The new lab had changes 1 to 4, and also no proxies before replicas. No cheater 
 - A station's process spent two thirds of its time waking threads, so it now has one.
 - **The gauge foresees little.** Its rank correlation with the share stolen in the next run was 0.31 and 0.26, and 0.6 with itself five minutes later. It did find the worst machine twice, at 76 and 54%.
   But one that lost 1% to the gauge lost 70% twenty seconds later. So spares help, and cannot keep one starved machine from deciding a run.
+
+## The second question
+
+Do the reserves keep a starved station from queueing, and how many machines does the herd need? Half of it, with its fault, on 12 stations is the smallest run with stations as full as the herd's.
+
+d28a2702 ran once each on 27 machines: four for the load, 12 for verifiers, six coordinators and five replicas. Two spares replaced machines that lost 51 and 35% to the gauge. No cheater passed.
+
+| | `three-sites`, 35 s | Half of `herd`, 55 s |
+|---|---|---|
+| Hosts took of the worst station and coordinator, % | 29, 58 | 27, 56 |
+| Verdicts a second at the peak | 18,090 | 32,724 of 50,077 |
+| Missed in a million | 88 | 284,119 |
+| Confirmed, % of the provable | 96.1 | 62.1 |
+| The wait at p50 and p99, ms | 95, 250 | 375, no verdict |
+| Late at p90 and p99, ms | 0.04, 1.3 | 0.04, 1.8 |
+| Queued for a line at p99, ms | 13 | 113 |
+| Cores of lines, verifiers, coordinators and replicas | 11.8, 28.7, 11.6, 3.6 | 25.3, 35.7, 19.1, 4.4 |
+| Stations' machines, % idle | 22 to 56 | 5 to 24 |
+
+- No station queued as before, but none was starved as badly, so the reserves' gain is not established.
+- The half herd's first limit was the product's: 537,806 of 575,253 refusals came from full coordinators, at about 8,000 checks a second each. Twelve stations were too few as well, since verifiers lagged.
+- A station's machine spends 1.4 cores on its tunnel, its proxy and the station's process. With one thread that process takes 0.25, which is little gain.
+- The gauge did foresee the two starved coordinators, at 34 and 53%. They had no spare in their zone.

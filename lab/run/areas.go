@@ -28,12 +28,12 @@ func (p *Plan) sizeVerifiers() error {
 // verifierCores is about what a verifier uses of a virtual machine that it shares with dozens of others. Its first few
 // hundred exchanges a second each wake it, and later ones share its turns. journal/lab-lines.md has the fit.
 func verifierCores(work float64) float64 {
-	const idle, waking, wokenBy, serving = 0.03, 0.045, 0.03, 0.35
+	const idle, waking, wokenBy, serving = 0.035, 0.07, 0.04, 0.35
 	return idle + waking*(1-math.Exp(-work/wokenBy)) + serving*work
 }
 
 // stationLines is how many delay lines keep the exchanges of that much work on time.
-func stationLines(work float64) float64 { return 0.6 * work }
+func stationLines(work float64) float64 { return 0.5 * work }
 
 // Need is what a host's verifiers are expected to take at the peak.
 type Need struct {
