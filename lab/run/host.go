@@ -197,7 +197,9 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 		}
 	}
 	lineShares := (h.Load || h.station != nil) && len(h.cluster.LinkCPUs()) == 0
-	if lineShares || len(h.cluster.ProxyPIDs()) > 0 {
+	// Where only verifiers would give way, their wait for a core costs a check more than the proxy's.
+	onlyVerifiers := !h.Load && len(h.ownVerifiers()) == len(h.cluster.Nodes())
+	if lineShares || len(h.cluster.ProxyPIDs()) > 0 && !onlyVerifiers {
 		if err := h.cluster.GiveWay(); err != nil {
 			return err
 		}
