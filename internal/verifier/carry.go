@@ -17,8 +17,9 @@ const (
 	sparingLoad = 0.88
 	// roomyLoad is the most that beats tell of a load which carrying could lower. Coordinators raise a limit quickly under it.
 	roomyLoad = 0.7
-	// Under leastCarryLoad, a debt comes of a burst or a hiccup that will pass by itself.
-	leastCarryLoad = 0.5
+	// Under leastCarryLoad, a debt comes of a burst or a hiccup that will pass by itself. But the load is a mean, and
+	// is low in the rush after a start or a pause. So a debt also counts once each worker has ended rushExchanges in it.
+	leastCarryLoad, rushExchanges = 0.5, 64
 	// A P-256 key's answers are carried at a smaller debt, since they save four times as much for the same bytes.
 	p256Debt, edwardsDebt = time.Millisecond, 3 * time.Millisecond
 	// mostDebt ends the carrying soon after the load has fallen.
@@ -30,14 +31,20 @@ const (
 )
 
 // A debt is how far the verifier would be behind, if it had only a part of its cores.
-type debt struct{ owed, at time.Duration }
+type debt struct {
+	owed, at time.Duration
+	ended    int // exchanges, since nothing was owed
+}
 
 func (d *debt) repay(now time.Duration, part float64) {
 	d.owed = min(max(d.owed-time.Duration(part*float64(now-d.at)), 0), mostDebt)
 	d.at = now
+	if d.owed == 0 {
+		d.ended = 0
+	}
 }
 
-// tooBusyToCheck reports whether to carry the answers for such a pass now.
+// tooBusyToCheck is asked as an exchange ends, and reports whether to carry its answers.
 func (l *load) tooBusyToCheck(pass *wire.Pass) bool {
 	owed, limit := l.debt.owed, edwardsDebt
 	if pass.Sparingly {
@@ -46,7 +53,8 @@ func (l *load) tooBusyToCheck(pass *wire.Pass) bool {
 	if pass.KeyForm.IsP256() {
 		limit = p256Debt
 	}
-	return l.alwaysCarry || owed > limit && l.busy() > leastCarryLoad
+	l.debt.ended++
+	return l.alwaysCarry || owed > limit && (l.busy() > leastCarryLoad || l.debt.ended > rushExchanges*l.workers)
 }
 
 // neededPart is what would be left of the work if all answers were carried that may be, taking an exchange that is checked for

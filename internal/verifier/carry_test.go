@@ -92,6 +92,23 @@ func TestAVerifierCarriesOnlyWhatKeepsItFromFallingBehind(t *testing.T) {
 	assert.False(t, l.tooBusyToCheck(&wire.Pass{KeyForm: sig.P256Odd}), "a hiccup is no load")
 }
 
+func TestARushOnAnIdleVerifierIsCarriedBeforeItQueues(t *testing.T) {
+	const every, carried, checked = 55 * time.Microsecond, 35 * time.Microsecond, 110 * time.Microsecond
+	l := load{workers: 1}
+	var now time.Duration
+	for arrived := time.Second; arrived < 2*time.Second; arrived += every {
+		now = max(now, arrived)
+		require.Less(t, now-arrived, behindWait)
+		l.advance(now)
+		cost := checked
+		if l.tooBusyToCheck(&wire.Pass{}) {
+			cost = carried
+		}
+		l.work(cost)
+		now += cost
+	}
+}
+
 // A relay with no key answers two probes at once, and the key answers all from far away.
 func TestACarriedRoundTripComesWithTheAnswersThatWereTimed(t *testing.T) {
 	r := newCarryingRig(t)
