@@ -39,10 +39,8 @@ const (
 	// as gatherPackets take to come. They are at most freePeriod apart on a machine
 	// with cores to spare. Where the verifier has to wait for one, they are further
 	// apart by periodPerWait times that wait, up to longestPeriod. With fewer than
-	// fewestPackets to expect in a turn, each is served as it comes. From spareLoad to carryLoad
-	// they move apart by up to busyPeriod more, since larger batches leave less to be carried.
-	gatherPackets = 128
-	busyPeriod    = 1100 * time.Microsecond
+	// fewestPackets to expect in a turn, each is served as it comes.
+	gatherPackets = 64
 	fewestPackets = 1
 	freePeriod    = 700 * time.Microsecond
 	periodPerWait = 4
@@ -152,8 +150,7 @@ func (l *load) steadyBusy(s *share) float64 {
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
 func (l *load) period() time.Duration {
 	packets := l.packetRate / float64(l.workers)
-	busy := min(max((l.longCores/float64(l.workers)-spareLoad)/(carryLoad-spareLoad), 0), 1)
-	longest := min(longestPeriod, freePeriod+periodPerWait*l.usualWait+time.Duration(busy*float64(busyPeriod)))
+	longest := min(longestPeriod, freePeriod+periodPerWait*l.usualWait)
 	if packets*longest.Seconds() < fewestPackets {
 		return 0
 	}
