@@ -271,7 +271,7 @@ func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
 	if x.patient() && !e.hasTimeToSpare(x.account) {
 		x.spare, x.wanted = false, 0
 	}
-	hurried := x.answered >= 2 && x.pass.Carry && e.load.behind(e.now-arrived)
+	hurried := x.answered >= 2 && x.pass.Carry && from.Stream == 0 && e.load.behind(e.now-arrived)
 	if hurried || x.over(p, e.agreement, e.budget) || e.watch.voids(x.faults) != 0 {
 		e.finishTiming(x, out)
 		return

@@ -25,7 +25,7 @@ const (
 	behindWait = 10 * time.Millisecond
 	targetWait = 3 * time.Millisecond
 	// Before that, from hurryWait on, a check that may be carried gets no third probe. That saves a fifth of the work, and
-	// costs a few checks their proof, where a refusal costs it nearly always.
+	// costs a few checks their proof, where a refusal costs it nearly always. A browser keeps it, since its first answer is slow.
 	hurryWait = behindWait / 2
 	// burst is how far ahead of the ration hellos may run.
 	burst = 10 * time.Millisecond

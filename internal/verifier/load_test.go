@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
@@ -197,5 +198,22 @@ func TestAVerifierThatIsBehindMakesNoThirdProbeForACheckThatMayBeCarried(t *test
 		assert.Equal(t, c.packetsSent, len(prover.got), "%+v", c)
 		assert.Equal(t, wire.Measured, prover.report().Status)
 		assert.GreaterOrEqual(t, prover.report().RTT, ms)
+	}
+}
+
+func TestABrowserKeepsItsThirdProbeFromAVerifierThatIsBehind(t *testing.T) {
+	r := newRig(t)
+	c := r.willing(ms)
+	reply := c.hello()
+	for number := range uint8(wire.UsualProbes) {
+		var out outbox
+		in := stamp.Datagram{Path: stamp.Path{Remote: c.addr, Stream: 1}, Data: reply.Append(nil), At: r.Now + ms<<number}
+		r.Pass(4 * hurryWait)
+		r.engine.load.cores, r.engine.load.stepped = 1, never/2
+		r.engine.receive([]stamp.Datagram{in}, &out)
+		require.Len(t, out.packets, 1)
+		probe, _ := wire.ParsePacket(out.packets[0].Data)
+		require.Equal(t, number+1, probe.Number)
+		reply = c.answer(probe)
 	}
 }
