@@ -55,7 +55,7 @@ func (c *Coordinator) limited() bool {
 // first, so the ledger is asked. Before that version such a report is forged, and has a bad signature. Retry-later would let any
 // prover have its tenant's client give up on every coordinator.
 func (c *Coordinator) acceptCarried(ctx context.Context, rec *record.Record) error {
-	if !rec.HasUnchecked() || isServer(rec.Challenge.Context) {
+	if rec.Unchecked() == 0 || isServer(rec.Challenge.Context) {
 		return nil
 	}
 	return c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {

@@ -37,8 +37,9 @@ const ledgerWait = 1500 * time.Millisecond
 // opening and judging are the work of a submission's first two stages, in asks.
 const opening, judging = 1, 3
 
-// Carried answers make judging cost judgingCarried. So few such checks make a batch, which then takes about a period.
-const judgingCarried, carriedBatch = 12, 8
+// If manyCarried reports carry answers, judging costs judgingCarried. So few such checks make a batch, which then takes about
+// a period. One with fewer is better off among the ordinary, whose batches are larger.
+const manyCarried, judgingCarried, carriedBatch = 3, 12, 8
 
 // lines are where checks wait for their next stage.
 type lines struct {
@@ -118,7 +119,7 @@ func (c *Coordinator) callRolls(batch ...*pending) {
 	}
 	c.Roster.Call(rolls...)
 	for _, p := range batch {
-		if p.Record.Format() == record.CarriedFormat {
+		if p.Record.Format() == record.CarriedFormat && p.Record.Unchecked() >= manyCarried {
 			p.goTo(c.carried, c.judgeAll)
 		} else {
 			p.goTo(c.opened, c.judgeAll)

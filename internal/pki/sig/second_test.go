@@ -103,7 +103,7 @@ func TestEdgeCasesAgreeWithASecondImplementation(t *testing.T) {
 				}
 				var alone Batch
 				alone.Add(checker, message, signature)
-				require.Equal(t, s.good, alone.All(), "the key %x and signature %x", a.encoded, signature)
+				require.Equal(t, s.good, allGood(&alone), "the key %x and signature %x", a.encoded, signature)
 			}
 		}
 	}
@@ -125,7 +125,7 @@ func TestEdgeCasesAgreeWithASecondImplementation(t *testing.T) {
 				want = append(want, s.good)
 			}
 			require.Equal(t, want, batch.Check())
-			require.Equal(t, !slices.Contains(want, false), whole.All())
+			require.Equal(t, !slices.Contains(want, false), allGood(&whole))
 		}
 	}
 }

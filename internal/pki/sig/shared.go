@@ -44,12 +44,12 @@ type share struct {
 	index, first int
 }
 
-// AddShared is Add for a signature that may come again with the same message, in this batch or soon in another.
+// AddShared is Add for a signature that may come again with the same message, in this batch or soon in another. Follow it with Check.
 func (b *Batch) AddShared(c *Checker, message []byte, signature [Size]byte) int {
 	var buffer [256]byte
 	s := share{checker: c, digest: sha256.Sum256(append(append(buffer[:0], signature[:]...), message...)), index: len(b.good)}
 	if c.proven.has(s.digest) {
-		return b.AddProven()
+		return b.AddKnown(true)
 	}
 	if s.first = b.firstOf(&s); s.first == s.index {
 		b.Add(c, message, signature)

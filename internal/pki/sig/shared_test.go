@@ -2,7 +2,6 @@ package sig
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,11 +38,7 @@ func TestASharedSignatureHoldsOnlyForItsOwnKeyAndMessage(t *testing.T) {
 			require.Equal(t, len(want), batch.AddShared(c, message, signature))
 			want = append(want, c.Check(message, signature))
 		}
-		if round%4 == 0 {
-			require.Equal(t, !slices.Contains(want, false), batch.All())
-		} else {
-			require.Equal(t, want, batch.Check())
-		}
+		require.Equal(t, want, batch.Check())
 	}
 }
 
@@ -58,6 +53,6 @@ func TestASharedSignatureIsCheckedOnce(t *testing.T) {
 			batch.AddShared(checker, message, signature)
 		}
 		assert.Len(t, batch.terms, wantTerms)
-		assert.True(t, batch.All())
+		assert.Equal(t, []bool{true, true, true}, batch.Check())
 	}
 }

@@ -76,7 +76,7 @@ func TestErrorsDoNotCancelInABatch(t *testing.T) {
 		whole.Add(checker, message, signature)
 	}
 	assert.Equal(t, []bool{false, false}, batch.Check())
-	assert.False(t, whole.All())
+	assert.False(t, allGood(&whole))
 }
 
 func TestASignatureHasOneEncoding(t *testing.T) {
@@ -131,6 +131,39 @@ func FuzzBatchAgreesWithCheck(f *testing.F) {
 		batch.Add(checker, message, signature)
 		require.Equal(t, []bool{true, checker.Check(message, signature)}, batch.Check())
 	})
+}
+
+func allGood(b *Batch) bool { return b.CheckGroups([]int{b.Len()})[0] }
+
+// Groups are of up to three, and a signature may be wrong, impossible to decode, or known.
+func TestAGroupIsGoodIfAllOfItsOwnSignaturesAre(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	key, checker := newKey(t, 0)
+	var batch Batch
+	for range 200 {
+		batch.Reset()
+		ends, want := make([]int, 1+random.IntN(5)), []bool{}
+		for i := range ends {
+			want = append(want, true)
+			for range random.IntN(4) {
+				message, kind := []byte{byte(batch.Len())}, random.IntN(14)
+				switch signature := NewSigner(key).Sign(message); kind {
+				case 0:
+					batch.Add(checker, nil, signature)
+				case 1:
+					signature[Size-1] = 0xff
+					batch.Add(checker, message, signature)
+				case 2, 3:
+					batch.AddKnown(kind == 3)
+				default:
+					batch.Add(checker, message, signature)
+				}
+				want[i] = want[i] && kind > 2
+			}
+			ends[i] = batch.Len()
+		}
+		require.Equal(t, want, batch.CheckGroups(ends))
+	}
 }
 
 func BenchmarkSign(b *testing.B) {

@@ -1,10 +1,7 @@
 package record
 
 import (
-	"slices"
-
 	"regioncheck/internal/base/version"
-	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
 )
@@ -18,35 +15,39 @@ func MayCarry(terms *challenge.Terms) bool {
 	return terms.Data == nil && (terms.ByDiscs || terms.Device == nil && terms.Origin == nil)
 }
 
-// HasUnchecked reports whether any report claims to carry its answers.
-func (rec *Record) HasUnchecked() bool {
-	return slices.ContainsFunc(rec.Measurements, func(w Measurement) bool { return wire.StatusOf(w.Report) == wire.Unchecked })
-}
-
 // UseCarriedFormat follows UseNewestFormat, and has the judge check carried answers if the terms allow that. In any other
 // format, a report that carries them is one with a bad signature.
 func (rec *Record) UseCarriedFormat() { rec.carries = rec.Tag != 0 && MayCarry(&rec.Challenge.Terms) }
 
-// answersHold reports whether every answer in a case's signed reports is valid. One that is not costs all the reports that
-// carry any, which a prover could have withheld anyway. So it is never searched for, and costs no more than a valid one.
-func (s *scratch) answersHold(terms *challenge.Challenge, reports []wire.Report, signed []bool) bool {
-	var subject *sig.Checker
-	s.answers.Reset()
-	for i := range reports {
-		report := &reports[i]
-		if !signed[i] || report.Status != wire.Unchecked {
-			continue
+// Unchecked counts the reports that claim to carry their answers.
+func (rec *Record) Unchecked() (count int) {
+	for i := range rec.Measurements {
+		if wire.StatusOf(rec.Measurements[i].Report) == wire.Unchecked {
+			count++
 		}
-		if subject == nil {
-			var err error
-			if subject, err = terms.Key().Checker(); err != nil {
-				return false // No answer is valid under a key for which anyone can sign.
-			}
+	}
+	return count
+}
+
+// addAnswers queues the answers in a case's signed reports. One that is not valid costs all the reports that carry any, which
+// a prover could have withheld anyway. So it is never searched for.
+func (s *scratch) addAnswers(terms *challenge.Challenge, p *part) {
+	if p.claims.answered == 0 {
+		return
+	}
+	subject, err := terms.Key().Checker()
+	if err != nil {
+		s.answers.AddKnown(false) // No answer is valid under a key for which anyone can sign.
+		return
+	}
+	for i := range p.reports {
+		report := &p.reports[i]
+		if !p.signed[i] || report.Status != wire.Unchecked {
+			continue
 		}
 		for _, answer := range &report.Carried.Answers {
 			s.message = wire.AppendAnswerSigned(s.message[:0], terms.ID, report.Verifier, answer.Nonce)
 			s.answers.Add(subject, s.message, answer.Signature)
 		}
 	}
-	return s.answers.All()
 }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 
@@ -52,7 +51,9 @@ const _ = picks(1 << (api.MaxVerifiers - 1))
 // scratch is the working memory of one call of Decide.
 type scratch struct {
 	batch   sig.Batch
-	answers sig.Batch     // that one case's reports carry
+	answers sig.Batch // that the reports carry
+	ends    []int     // of each case's answers
+	parts   []part
 	reports []wire.Report // in the order of batch
 	places  []picks       // of each of those
 	message []byte
@@ -75,29 +76,46 @@ func Decide(cases ...Case) {
 		}
 	}
 	signed, reports, places := s.batch.Check(), s.reports, s.places
+	s.answers.Reset()
+	s.parts, s.ends = s.parts[:0], s.ends[:0]
 	for _, c := range cases {
 		own := c.screened()
-		c.judge(reports[:own], signed[:own], s.prove(c, reports[:own], signed[:own], places[:own]))
+		p := part{reports: reports[:own], signed: signed[:own]}
+		for i, place := range places[:own] {
+			p.note(i, place)
+		}
+		if c.Proven == nil || p.claims.answered&^c.Proven.answered != 0 {
+			s.addAnswers(&c.Record.Challenge, &p)
+		}
+		s.parts, s.ends = append(s.parts, p), append(s.ends, s.answers.Len())
 		signed, reports, places = signed[own:], reports[own:], places[own:]
+	}
+	for i, answersHold := range s.answers.CheckGroups(s.ends) {
+		c, p := cases[i], &s.parts[i]
+		c.judge(p.reports, p.signed, answersHold)
+		if c.Proven == nil {
+			continue
+		}
+		if c.Proven.signed |= p.claims.signed; answersHold {
+			c.Proven.answered |= p.claims.answered
+		}
 	}
 }
 
-// prove notes what has been proven of a case's screened reports, and reports whether the answers that they carry hold.
-func (s *scratch) prove(c Case, reports []wire.Report, signed []bool, places []picks) (answersHold bool) {
-	proven, carrying := cmp.Or(c.Proven, &Proven{}), picks(0)
-	for i, place := range places {
-		if !signed[i] {
-			continue
-		}
-		if proven.signed |= place; reports[i].Status == wire.Unchecked {
-			carrying |= place
-		}
+// A part is one case's screened reports.
+type part struct {
+	reports []wire.Report
+	signed  []bool
+	claims  Proven // what is proven if their answers hold
+}
+
+func (p *part) note(report int, place picks) {
+	if !p.signed[report] {
+		return
 	}
-	if carrying&^proven.answered != 0 && !s.answersHold(&c.Record.Challenge, reports, signed) {
-		return false
+	if p.claims.signed |= place; p.reports[report].Status == wire.Unchecked {
+		p.claims.answered |= place
 	}
-	proven.answered |= carrying
-	return true
 }
 
 // screened counts the case's reports whose signatures were queued.
@@ -130,7 +148,7 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 	place := picks(1) << i
 	switch {
 	case c.Proven != nil && c.Proven.signed&place != 0:
-		s.batch.AddProven()
+		s.batch.AddKnown(true)
 	case report.Status == wire.Unchecked: // Up to wire.MaxTogether have its signature.
 		s.batch.AddShared(c.Verifiers[i].Checker, s.message, report.Signature)
 	default:
