@@ -138,7 +138,7 @@ func (r *record) add(t test) {
 
 // isOwn reports whether a verifier saw an address of this coordinator. Behind a NAT, only other verifiers can tell.
 func (r *record) isOwn(o outcome) bool {
-	if o.seen == o.sent {
+	if o.seen == o.sent || r.allSee(o) {
 		return true
 	}
 	metros, usual := map[netip.Addr]map[string]bool{}, o
@@ -160,6 +160,18 @@ func (r *record) isOwn(o outcome) bool {
 	}
 	// A NAT may have several addresses. Forwarders in two metros may share one too, but only a private one.
 	return usual.seen != usual.sent && len(metros[o.seen]) > 1 && isPublic(o.seen) == isPublic(usual.seen)
+}
+
+// allSee reports whether every verifier that saw an address on that route saw the same, as is usual behind a NAT.
+func (r *record) allSee(o outcome) bool {
+	for _, v := range r.verifiers {
+		for i := range v.routes {
+			if other := &v.routes[i]; other.seen != o.seen && other.seen.IsValid() && other.Route == o.Route {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func isPublic(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !ip.IsPrivate() }
