@@ -18,8 +18,8 @@ const (
 	// A set that was chosen under load is reused for at most loadedUses picks, and only while the load of its busiest member
 	// has changed by less than loadDrift. So the work of a crowded cell is still spread, and moves as the load does.
 	loadedUses, loadDrift = 16, 0.15
-	// memorySlots take 19 MiB.
-	memorySlots = 1 << 17
+	// memorySlots take 19 MiB. A set may take any of a bucket's ways, or busy cells would keep driving each other out.
+	memorySlots, ways = 1 << 17, 4
 	// aimSlots hold the second looks of a few turns.
 	aimSlots = 1 << 10
 )
@@ -50,12 +50,17 @@ func cellSizeAt(centre geo.Point, reachKm float64) geo.Point {
 // a set is reused only while its members stay as they were, and those that the search found down are still down. It is
 // safe for concurrent use.
 type Memory struct {
-	seed  maphash.Seed
-	slots [memorySlots]struct {
-		sync.Mutex
-		remembered
-	}
-	aims [aimSlots]atomic.Pointer[aimed]
+	seed    maphash.Seed
+	buckets [memorySlots / ways]bucket
+	aims    [aimSlots]atomic.Pointer[aimed]
+}
+
+type bucket struct {
+	sync.Mutex
+	digests [ways]uint64 // of the questions
+	usedAt  [ways]uint32 // by the count of its uses
+	uses    uint32
+	sets    [ways]remembered
 }
 
 type question struct {
@@ -147,7 +152,7 @@ func (m *Memory) usual(d *draft, c cell, hint *geo.Point, policy api.Policy, loa
 }
 
 // Avoiding is p.Avoiding for the middle of the hint's cell. Its result is reused like a set that was chosen under load, while
-// the given set and the suspects in both stay the same.
+// it has no suspect, or while the given set and the suspects in both stay the same.
 func (m *Memory) Avoiding(p *Picker, given []Choice, hint *geo.Point, policy api.Policy, load Load, suspect func(i int) bool) []Choice {
 	if suspectsIn(given, suspect) == 0 {
 		return given
@@ -159,7 +164,7 @@ func (m *Memory) Avoiding(p *Picker, given []Choice, hint *geo.Point, policy api
 	q := p.question(c, policy)
 	q.avoiding = true
 	if known := m.lookUp(q); known.question == q && known.stillGood(load) {
-		if choices := known.recall(); known.grounds == m.groundsOf(given, choices, suspect) {
+		if choices := known.recall(); suspectsIn(choices, suspect) == 0 || known.grounds == m.groundsOf(given, choices, suspect) {
 			return choices
 		}
 	}
@@ -196,13 +201,23 @@ func (p *Picker) question(c cell, policy api.Policy) question {
 	return question{picker: p.id, cell: c, anchors: uint8(needs.anchors), discs: uint8(needs.discs), quorum: uint8(quorum)}
 }
 
-// lookUp counts a use of the question's slot, and returns what that held, which may answer another question.
-func (m *Memory) lookUp(q question) remembered {
-	slot := &m.slots[maphash.Comparable(m.seed, q)%memorySlots]
-	slot.Lock()
-	defer slot.Unlock()
-	known := slot.remembered
-	slot.uses = min(slot.uses+1, loadedUses)
+// lock returns the question's bucket, locked, and its digest.
+func (m *Memory) lock(q question) (*bucket, uint64) {
+	digest := maphash.Comparable(m.seed, q)
+	b := &m.buckets[digest%uint64(len(m.buckets))]
+	b.Lock()
+	b.uses++
+	return b, digest
+}
+
+// lookUp counts a use of the question's set, and returns that. If there is none, the result has another question.
+func (m *Memory) lookUp(q question) (known remembered) {
+	b, digest := m.lock(q)
+	defer b.Unlock()
+	if way := slices.Index(b.digests[:], digest); way >= 0 {
+		known = b.sets[way]
+		b.sets[way].uses, b.usedAt[way] = min(known.uses+1, loadedUses), b.uses
+	}
 	return known
 }
 
@@ -213,10 +228,13 @@ func (m *Memory) keep(r remembered, choices []Choice, load Load) {
 		r.choices[i].index, r.choices[i].neededMicros = uint32(choice.Index), uint32(choice.Needed.Microseconds())
 	}
 	r.busiest, _ = r.load(load)
-	slot := &m.slots[maphash.Comparable(m.seed, r.question)%memorySlots]
-	slot.Lock()
-	defer slot.Unlock()
-	slot.remembered = r
+	b, digest := m.lock(r.question)
+	defer b.Unlock()
+	way := slices.Index(b.digests[:], digest)
+	if way < 0 {
+		way = slices.Index(b.usedAt[:], slices.Min(b.usedAt[:]))
+	}
+	b.digests[way], b.usedAt[way], b.sets[way] = digest, b.uses, r
 }
 
 // load is that of the set's busiest member, and says whether all are usable.

@@ -188,3 +188,25 @@ func TestAnAimIsRememberedOnceAndOnlyForTheSameReports(t *testing.T) {
 	}
 	assert.Equal(t, []bool{true, false, true, true}, []bool{aim(centre), aim(centre), aim(centre), aim(geo.Point{Lat: 41, Lon: -100})})
 }
+
+// With one place for each, a sixth of these would have been driven out by the others.
+func TestTheSetsOfManyCellsAreRememberedTogether(t *testing.T) {
+	centre, fleet := town()
+	picker, memory := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1), pick.NewMemory()
+	const side = 150
+	var looks [2][side * side]int
+	for round := range looks {
+		for i := range looks[round] {
+			hint := geo.Point{Lat: centre.Lat + 0.02*float64(i/side-side/2), Lon: centre.Lon + 0.025*float64(i%side-side/2)}
+			_, err := memory.Choose(picker, &hint, api.Policy{}, counting(&looks[round][i]))
+			require.NoError(t, err)
+		}
+	}
+	searchedAgain := 0
+	for i, first := range looks[0] {
+		if looks[1][i] >= first {
+			searchedAgain++
+		}
+	}
+	assert.Less(t, searchedAgain, side*side/30)
+}
