@@ -26,15 +26,15 @@ var (
 	// hasRequestsMarks is the one that every request needs.
 	hasRequestsMarks = condition{
 		name:  "the log has the request's marks",
-		holds: (*engine).hasApplied,
-		await: func(e *engine, _ *call, marks []entry.Mark) error { return e.honour(marks...) },
+		holds: func(e *engine, marks []entry.Mark) bool { return e.rollback.hasApplied(marks) },
+		await: func(e *engine, _ *call, marks []entry.Mark) error { return e.rollback.honour(marks...) },
 	}
 	// hasWhatClientsSaw are the conditions that rest on marks.
 	hasWhatClientsSaw = []condition{
 		{
 			name:  "coordinators have had the time to tell their marks",
-			holds: func(e *engine, _ []entry.Mark) bool { return e.settling.over() },
-			await: (*engine).awaitSettling,
+			holds: func(e *engine, _ []entry.Mark) bool { return e.rollback.settling.over() },
+			await: func(e *engine, c *call, marks []entry.Mark) error { return e.rollback.awaitSettling(c, marks) },
 		},
 		{
 			name:  "a command has been applied, so that the reply can have a mark",
@@ -43,13 +43,13 @@ var (
 		},
 		{
 			name:  "the log has the latest mark that was told",
-			holds: func(e *engine, _ []entry.Mark) bool { return e.told.Load() == nil },
-			await: func(e *engine, _ *call, _ []entry.Mark) error { return e.honourTold() },
+			holds: func(e *engine, _ []entry.Mark) bool { return e.rollback.told.Load() == nil },
+			await: func(e *engine, _ *call, _ []entry.Mark) error { return e.rollback.honourTold() },
 		},
 		{
 			name:  "no leader has been shown a mark that the log lacks",
-			holds: func(e *engine, _ []entry.Mark) bool { return e.lacks.mark.Load() == nil },
-			await: func(e *engine, _ *call, _ []entry.Mark) error { return e.honour(e.lacking()...) },
+			holds: func(e *engine, _ []entry.Mark) bool { return e.rollback.lacks.mark.Load() == nil },
+			await: func(e *engine, _ *call, _ []entry.Mark) error { return e.rollback.honour(e.rollback.lacking()...) },
 		},
 		hasRequestsMarks,
 	}

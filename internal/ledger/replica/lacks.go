@@ -33,15 +33,15 @@ type lacks struct {
 func (l *lacks) read(r *codec.Reader) { l.mark.Store(new(entry.ReadMark(r))) }
 
 // noteLacking takes up a mark that a leader lacks, unless this replica has it.
-func (e *engine) noteLacking(m entry.Mark) {
-	e.lacks.mu.Lock()
-	defer e.lacks.mu.Unlock()
-	if known := e.lacks.mark.Load(); known != nil && known.Compare(m) >= 0 {
+func (g *rollbackGuard) noteLacking(m entry.Mark) {
+	g.lacks.mu.Lock()
+	defer g.lacks.mu.Unlock()
+	if known := g.lacks.mark.Load(); known != nil && known.Compare(m) >= 0 {
 		return
 	}
-	if honoured, _ := e.store.Honours(m); !honoured { // After an error it is looked for again.
-		e.cfg.Log.Error(errLacks.Error(), "entry", m.Index)
-		e.setLacking(&m, m.Append(nil))
+	if honoured, _ := g.honours(m); !honoured { // After an error it is looked for again.
+		g.log.Error(errLacks.Error(), "entry", m.Index)
+		g.setLacking(&m, m.Append(nil))
 	}
 }
 
@@ -57,24 +57,24 @@ func (e *engine) confirmLacked(peer string) bool {
 }
 
 // lacking returns the mark, or none. It forgets one that the ledger has come to honour.
-func (e *engine) lacking() []entry.Mark {
-	if e.lacks.mark.Load() == nil {
+func (g *rollbackGuard) lacking() []entry.Mark {
+	if g.lacks.mark.Load() == nil {
 		return nil
 	}
-	e.lacks.mu.Lock()
-	defer e.lacks.mu.Unlock()
-	if m := e.lacks.mark.Load(); m != nil {
-		if honoured, _ := e.store.Honours(*m); !honoured { // After an error it is looked for again.
+	g.lacks.mu.Lock()
+	defer g.lacks.mu.Unlock()
+	if m := g.lacks.mark.Load(); m != nil {
+		if honoured, _ := g.honours(*m); !honoured { // After an error it is looked for again.
 			return []entry.Mark{*m}
 		}
-		e.setLacking(nil, nil)
+		g.setLacking(nil, nil)
 	}
 	return nil
 }
 
-func (e *engine) setLacking(m *entry.Mark, note []byte) {
-	e.lacks.mark.Store(m)
-	if err := e.lacks.file.Write(note); err != nil {
-		e.fail(fmt.Errorf("%w: %w", errCredentials, err))
+func (g *rollbackGuard) setLacking(m *entry.Mark, note []byte) {
+	g.lacks.mark.Store(m)
+	if err := g.lacks.file.Write(note); err != nil {
+		g.fail(fmt.Errorf("%w: %w", errCredentials, err))
 	}
 }

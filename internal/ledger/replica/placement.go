@@ -105,7 +105,7 @@ func (e *engine) place() {
 	e.credits.overflowing.Store(e.peers.overflowing(e.status.View))
 	name, voters := e.cfg.Identity.Name, e.status.View.Voters()
 	own := placement.Replica{
-		Fit:  !e.status.Recovering && e.settling.over() && !e.full() && e.damage.problem() == "",
+		Fit:  !e.status.Recovering && e.rollback.settling.over() && !e.full() && e.repairer.problem() == "",
 		Sync: e.syncs.usual(), Apply: e.applying.each(time.Now()), RoundTrips: placement.RoundTrips{},
 	}
 	var longest time.Duration

@@ -41,14 +41,14 @@ func (e *engine) openNotes() (err error) {
 	if e.progress.file, err = open(ProgressFile, progressVersion, func(r *codec.Reader) { e.progress.noted = consensus.ReadProgress(r) }); err != nil {
 		return fmt.Errorf("%w: %w", errCredentials, err)
 	}
-	if e.lacks.file, err = open(LacksFile, lacksVersion, e.lacks.read); err != nil {
+	if e.rollback.lacks.file, err = open(LacksFile, lacksVersion, e.rollback.lacks.read); err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errCredentials, err), e.progress.file.Close())
 	}
 	return nil
 }
 
 func (e *engine) closeNotes() error {
-	return errors.Join(e.progress.file.Close(), e.lacks.file.Close())
+	return errors.Join(e.progress.file.Close(), e.rollback.lacks.file.Close())
 }
 
 func (p *progress) note(next consensus.Progress) error { return p.noteWith(next, p.unplaced) }

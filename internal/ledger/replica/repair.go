@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,16 +28,33 @@ const (
 	repairPause = time.Second
 )
 
-// damage is what a replica knows of a damaged entry in its log.
-type damage struct {
+// A repairer replaces damaged entries of the log with peers' copies, one at a time. It asks for an entry that no peer
+// could supply at most once in repairPause. It is safe for any goroutine.
+type repairer struct {
+	ctx     context.Context
+	store   *store.Store
+	links   func() map[string]*rpc.Link
+	cluster func() uint64
+	log     *slog.Logger
+	dir     string
+	tries   prometheus.Counter
+
 	repairing sync.Mutex // held while peers are asked
 
+	// Both locks are held to change these, and either to read them.
 	mu         sync.Mutex
 	unrepaired error
 	triedAt    time.Time
 }
 
-func (d *damage) problem() string {
+func (e *engine) newRepairer() *repairer {
+	return &repairer{
+		ctx: e.ctx, store: e.store, links: e.peers.all, cluster: func() uint64 { return e.currentStatus().Cluster },
+		log: e.cfg.Log, dir: e.cfg.Dir, tries: e.metrics.damaged,
+	}
+}
+
+func (d *repairer) problem() string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.unrepaired == nil {
@@ -44,7 +63,7 @@ func (d *damage) problem() string {
 	return d.unrepaired.Error()
 }
 
-func (d *damage) forget() {
+func (d *repairer) forget() {
 	d.repairing.Lock()
 	defer d.repairing.Unlock()
 	d.mu.Lock()
@@ -71,40 +90,49 @@ func (e *engine) repairing(read func() error) error {
 			return e.failed(err)
 		}
 		last = damaged.Index
-		if err := e.repairInTurn(damaged); err != nil {
+		if err := e.repairer.repairInTurn(damaged); err != nil {
 			return err
 		}
 	}
 }
 
 // repairInTurn waits for any repair that is under way.
-func (e *engine) repairInTurn(damaged store.DamagedError) error {
-	e.damage.repairing.Lock()
-	defer e.damage.repairing.Unlock()
-	return e.repair(damaged)
+func (d *repairer) repairInTurn(damaged store.DamagedError) error {
+	d.repairing.Lock()
+	defer d.repairing.Unlock()
+	return d.repair(damaged)
 }
 
-// repair replaces a damaged entry with a peer's copy. The caller holds e.damage.repairing.
-func (e *engine) repair(damaged store.DamagedError) error {
-	d := &e.damage
-	if damaged.Index <= e.store.Snapshot().Index {
+// repairInBackground does nothing while another repair is under way.
+func (d *repairer) repairInBackground(damaged store.DamagedError, running *sync.WaitGroup) {
+	if d.repairing.TryLock() {
+		running.Go(func() {
+			defer d.repairing.Unlock()
+			_ = d.repair(damaged) // it is logged, and the next read tries again
+		})
+	}
+}
+
+// repair replaces a damaged entry with a peer's copy. The caller holds d.repairing.
+func (d *repairer) repair(damaged store.DamagedError) error {
+	if damaged.Index <= d.store.Snapshot().Index {
 		return nil
 	}
 	if errors.Is(d.unrepaired, damaged) && time.Since(d.triedAt) < repairPause {
 		return d.unrepaired
 	}
-	e.metrics.damaged.Inc()
+	d.tries.Inc()
 	err := errors.New("there is no other replica")
-	for name, link := range e.peers.all() {
-		if err = e.repairFrom(link, damaged.Index); err == nil {
-			e.cfg.Log.Warn("repaired a damaged entry of the log; check the disk", "entry", damaged.Index, "from", name)
+	for name, link := range d.links() {
+		if err = d.repairFrom(link, damaged.Index); err == nil {
+			d.log.Warn("repaired a damaged entry of the log; check the disk", "entry", damaged.Index, "from", name)
 			break
 		}
 	}
 	if err != nil {
 		// The peer's error is only quoted: its kind says nothing of this request.
 		err = fmt.Errorf("%w, and no copy could be fetched: %s", damaged, err.Error())
-		e.cfg.Log.Error("cannot repair the log", "dir", e.cfg.Dir, "error", err)
+		d.log.Error("cannot repair the log", "dir", d.dir, "error", err)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -112,8 +140,8 @@ func (e *engine) repair(damaged store.DamagedError) error {
 	return err
 }
 
-func (e *engine) repairFrom(link *rpc.Link, index uint64) error {
-	ctx, cancel := context.WithTimeout(e.ctx, repairTimeout)
+func (d *repairer) repairFrom(link *rpc.Link, index uint64) error {
+	ctx, cancel := context.WithTimeout(d.ctx, repairTimeout)
 	defer cancel()
 	reply, err := link.Call(ctx, nil, rpc.KindEntries, rpc.EncodeNumber(index))
 	if err != nil {
@@ -124,10 +152,10 @@ func (e *engine) repairFrom(link *rpc.Link, index uint64) error {
 		return err
 	}
 	good, _, err := disklog.ReadFrame(bytes.NewReader(run.Frames))
-	if err != nil || good.GetIndex() != index || run.Cluster != e.currentStatus().Cluster {
+	if err != nil || good.GetIndex() != index || run.Cluster != d.cluster() {
 		return fmt.Errorf("%s does not have the entry", link.Addr())
 	}
-	return e.store.Repair(good)
+	return d.store.Repair(good)
 }
 
 // readEntries reads the log for someone who must not wait for a repair: the
@@ -139,12 +167,7 @@ func (e *engine) readEntries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if !ok {
 		return entries, e.failed(err)
 	}
-	if e.damage.repairing.TryLock() {
-		e.users.Go(func() {
-			defer e.damage.repairing.Unlock()
-			_ = e.repair(damaged) // it is logged, and the next read tries again
-		})
-	}
+	e.repairer.repairInBackground(damaged, &e.users)
 	if len(entries) > 0 {
 		return entries, nil
 	}

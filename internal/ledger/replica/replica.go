@@ -254,7 +254,7 @@ func (r *Replica) hear(name string, b *rpc.Announcement) {
 		}
 		e.compare(name, b.Digest)
 		for _, mark := range b.Lacks {
-			e.noteLacking(mark)
+			e.rollback.noteLacking(mark)
 		}
 	}) // with no engine it has no state
 	if b.Leader && b.Cluster != r.currentStatus().Cluster {
@@ -297,8 +297,8 @@ func (r *Replica) member() entry.Member {
 		m.Packed = e.store.Snapshot().Index
 		e.upkeep.Report(&m)
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
-		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.upkeep.Packer.Problem())
-		if m.Problem == "" && len(e.lacking()) > 0 {
+		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.repairer.problem(), e.upkeep.Packer.Problem())
+		if m.Problem == "" && len(e.rollback.lacking()) > 0 {
 			m.Problem = errLacks.Error()
 		}
 		m.Problem = cmp.Or(m.Problem, e.upkeep.Comparison.Problem())

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,7 +22,7 @@ func (e *engine) hearMarks(c *call, request []byte) ([]byte, error) {
 	if r.Close() != nil || len(own) > rpc.MaxMarks || len(others) > rpc.MaxMarks {
 		return nil, entry.ErrInvalid
 	}
-	e.tell(slices.Concat(own, others))
+	e.rollback.tell(slices.Concat(own, others))
 	e.confirmMarks(own, others, func() { e.node.NoteHeard(c.from, own) })
 	return nil, nil
 }
@@ -60,20 +62,51 @@ func (s *settling) begin(length time.Duration) {
 func (s *settling) tick()      { s.ticksLeft.Add(-1) }
 func (s *settling) over() bool { return s.ticksLeft.Load() <= 0 }
 
-func (e *engine) tell(marks []entry.Mark) {
+// A rollbackGuard keeps a leader from serving a client that has seen more of the ledger than the log has. Clients show that with their
+// high-water marks. A mark that is told, or found lacking, is forgotten only once the log has it or a later history has begun.
+// It is safe for any goroutine, and gate.go says when each part is asked.
+type rollbackGuard struct {
+	settling settling
+	// told is the latest mark that a coordinator gave before it could be served, until the log is known to have it.
+	told  atomic.Pointer[entry.Mark]
+	lacks lacks
+
+	// The rest is the engine's, and is set once the store is open.
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	log       *slog.Logger
+	honours   func(entry.Mark) (bool, error)
+	linearize func() error
+	repairing func(read func() error) error
+	// replaced tells the node of a history that has commits which the log lacks.
+	replaced func(entry.History)
+}
+
+func (e *engine) connectRollbackGuard() {
+	g := &e.rollback
+	g.ctx = e.ctx
+	g.fail = e.fail
+	g.log = e.cfg.Log
+	g.honours = e.store.Honours
+	g.linearize = e.linearize
+	g.repairing = e.repairing
+	g.replaced = func(by entry.History) { e.post(func() { e.node.Replaced(by) }) }
+}
+
+func (g *rollbackGuard) tell(marks []entry.Mark) {
 	for _, mark := range marks {
-		for told := e.told.Load(); (told == nil || told.Compare(mark) < 0) && !e.told.CompareAndSwap(told, &mark); {
-			told = e.told.Load()
+		for told := g.told.Load(); (told == nil || told.Compare(mark) < 0) && !g.told.CompareAndSwap(told, &mark); {
+			told = g.told.Load()
 		}
 	}
 }
 
 // awaitSettling keeps a new leader from serving whoever asks first, while another client knows of commits that it lacks.
 // It is given the marks of a request.
-func (e *engine) awaitSettling(c *call, marks []entry.Mark) error {
-	for !e.settling.over() {
-		e.tell(marks)
-		if sleep.For(c.ctx, consensus.TickEvery) != nil || e.ctx.Err() != nil {
+func (g *rollbackGuard) awaitSettling(c *call, marks []entry.Mark) error {
+	for !g.settling.over() {
+		g.tell(marks)
+		if sleep.For(c.ctx, consensus.TickEvery) != nil || g.ctx.Err() != nil {
 			return elsewhere(consensus.ErrNotLeader)
 		}
 	}
@@ -81,22 +114,22 @@ func (e *engine) awaitSettling(c *call, marks []entry.Mark) error {
 }
 
 // honourTold is honour for the latest mark that was told, which it then forgets.
-func (e *engine) honourTold() error {
-	told := e.told.Load()
+func (g *rollbackGuard) honourTold() error {
+	told := g.told.Load()
 	if told == nil {
 		return nil
 	}
-	err := e.honour(*told)
+	err := g.honour(*told)
 	if err == nil {
-		e.told.CompareAndSwap(told, nil)
+		g.told.CompareAndSwap(told, nil)
 	}
 	return err
 }
 
 // hasApplied reports whether the store is seen to have all the marks.
-func (e *engine) hasApplied(marks []entry.Mark) bool {
+func (g *rollbackGuard) hasApplied(marks []entry.Mark) bool {
 	for _, mark := range marks {
-		if honoured, err := e.store.Honours(mark); err != nil || !honoured {
+		if honoured, err := g.honours(mark); err != nil || !honoured {
 			return false
 		}
 	}
@@ -104,12 +137,12 @@ func (e *engine) hasApplied(marks []entry.Mark) bool {
 }
 
 // honour returns nil if this ledger may serve a client that has been told of the marks.
-func (e *engine) honour(marks ...entry.Mark) error {
+func (g *rollbackGuard) honour(marks ...entry.Mark) error {
 	for _, seen := range marks {
-		err := e.has(seen)
+		err := g.has(seen)
 		if errors.Is(err, rpc.ErrRolledBack) {
-			e.noteLacking(seen)
-			e.post(func() { e.node.Replaced(seen.History()) })
+			g.noteLacking(seen)
+			g.replaced(seen.History())
 		}
 		if err != nil {
 			return err
@@ -119,20 +152,20 @@ func (e *engine) honour(marks ...entry.Mark) error {
 }
 
 // has returns rpc.ErrRolledBack if the ledger lacks a mark, and draws no conclusion from that.
-func (e *engine) has(seen entry.Mark) error {
+func (g *rollbackGuard) has(seen entry.Mark) error {
 	var honoured bool
 	look := func() (err error) {
-		honoured, err = e.store.Honours(seen)
+		honoured, err = g.honours(seen)
 		return err
 	}
-	if err := e.repairing(look); err != nil || honoured {
+	if err := g.repairing(look); err != nil || honoured {
 		return err
 	}
 	// This replica may only be behind.
-	if err := e.linearize(); err != nil {
+	if err := g.linearize(); err != nil {
 		return err
 	}
-	if err := e.repairing(look); err != nil || honoured {
+	if err := g.repairing(look); err != nil || honoured {
 		return err
 	}
 	return rpc.ErrRolledBack

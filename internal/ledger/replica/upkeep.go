@@ -38,7 +38,7 @@ func (e *engine) newUpkeep() *upkeep.Service {
 		ServedAt: func() time.Time { return *e.servedAt.Load() },
 	}
 	log := upkeep.Log{
-		Entries: e.readEntries, Failed: e.failed, Repair: e.repairInTurn, ForgetDamage: e.damage.forget,
+		Entries: e.readEntries, Failed: e.failed, Repair: e.repairer.repairInTurn, ForgetDamage: e.repairer.forget,
 		// Raft may still read an entry until it has been told that it is applied.
 		Packable: func() (uint64, error) { return ask(e, func() uint64 { return e.reads.applied }) },
 		Install: func(offer *consensus.Offer, snap *store.Snapshot) (bool, error) {
