@@ -149,8 +149,8 @@ func (n *Node) awaitedBy(order entry.ForceOrder, tick int) ([]string, error) {
 	if !n.verdictsInDoubt() {
 		return nil, nil
 	}
-	return n.enrolledExcept(func(name string) bool {
-		return n.heardSince(name, tick) || slices.Contains(order.WithoutCoordinators, name)
+	return n.marks.enrolledExcept(func(name string) bool {
+		return n.marks.heardSince(name, tick) || slices.Contains(order.WithoutCoordinators, name)
 	})
 }
 
@@ -160,8 +160,8 @@ func (n *Node) awaitedByWinner() ([]string, error) {
 	if n.ordered() {
 		return n.awaitedBy(n.forcing.order, n.forcing.wonAt)
 	}
-	return n.enrolledExcept(func(name string) bool {
-		return n.heardSince(name, n.forcing.wonAt) && !n.last.Behind(n.heard[name].mark)
+	return n.marks.enrolledExcept(func(name string) bool {
+		return n.marks.heardSince(name, n.forcing.wonAt) && !n.last.Behind(n.marks.heard[name].mark)
 	})
 }
 

@@ -176,8 +176,7 @@ type Node struct {
 	suspicion suspicion
 	canvass   canvass
 	forcing   forcing
-	heard     map[string]hearing // by coordinator
-	marked    entry.Position     // the last entry that a client has said is committed
+	marks     clientMarks
 
 	// Replication.
 	roundTripTicks int
@@ -203,7 +202,7 @@ func New(cfg Config) (*Node, error) {
 		leeway: func(name string) int { return n.roundTripTicks + n.peer(name).graceTicks },
 	}
 	n.suspender = suspender{members: &n.members, detector: &n.detector, followers: n}
-	n.heard = map[string]hearing{}
+	n.marks = clientMarks{log: &n.raftLog, now: &n.ticks, enrolled: cfg.Enrolled, heard: map[string]hearing{}}
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
 	}

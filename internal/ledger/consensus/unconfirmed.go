@@ -44,23 +44,13 @@ func (n *Node) unconfirmedAt(at entry.Position) bool {
 
 // confirm takes a client's word on an entry of the log. This replica will not set it aside, and commits it if it may.
 func (n *Node) confirm(at entry.Position) {
-	if at.Index > n.markedIndex() {
-		n.marked = at
-	}
+	n.marks.noteCommitted(at)
 	// Once a force has raised the term, the entry may already be set aside elsewhere.
 	forced := entry.HistoryOf(n.state.Term).Replaces(at.History())
 	if !forced && !n.campaigning() { // A candidate would follow the phantom, so it is told again later.
 		n.commitUpTo(at.Index)
 		n.drain()
 	}
-}
-
-// markedIndex returns the last index of the log that a client has said is committed, or 0.
-func (n *Node) markedIndex() uint64 {
-	if n.marked.Index == 0 || !n.holds(n.marked) {
-		return 0
-	}
-	return n.marked.Index
 }
 
 // HearCommitBeyond takes a client's word that the leader which made this log's last entry has committed a later one.
@@ -137,7 +127,7 @@ func (n *Node) Confirmed() uint64 { return n.confirmed() }
 
 // confirmed returns the last index of the log that any replica is known to have committed.
 func (n *Node) confirmed() uint64 {
-	index := max(n.commit, n.final(), n.markedIndex())
+	index := max(n.commit, n.final(), n.marks.markedIndex())
 	if n.holds(n.known.At) {
 		index = max(index, n.known.At.Index)
 	}
