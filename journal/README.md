@@ -257,4 +257,5 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Evidence for ordinary bettors](ordinary-links.md)
 - [Faults that last, beside a majority that works](lasting-faults.md)
 - [An attempt to cheat with carried answers](carried-answers-attacked.md)
+- [Splitting the ledger's three largest types](splitting-types.md)
 - [Cheaper delay lines and stations](lab-lines.md)
