@@ -40,7 +40,7 @@ func (n *Node) mend(followers []follower) bool {
 		return n.judgeTrial()
 	case c.trial.by != nil:
 		c.trial = trial{}
-	case c.slow == nil || n.ticks < c.restUntil || !n.heldUp():
+	case c.slow == nil || n.ticks < c.restUntil || !n.heldUp(usable(needed)):
 	case at > 0 && usable(needed):
 		culprit := n.culprit(c.slow, c.order[at-1].peer)
 		if n.blame(culprit); culprit != c.slow { // That is the less certain, and the slow one stays where saves wait for it.
@@ -57,12 +57,13 @@ func (n *Node) mend(followers []follower) bool {
 	return false
 }
 
-// heldUp tells a chain that has stopped, or is falling behind, from one that is working off a rush.
-func (n *Node) heldUp() bool {
+// heldUp tells a chain that has stopped, or is falling behind, from one that is working off a rush. With no follower
+// to spare, saves wait for one that has stopped wherever it stands.
+func (n *Node) heldUp(spare bool) bool {
 	lately, usual := n.commit-n.ago(lateTicks).commit, n.commit-n.ago(slowTicks).commit
 	before := n.ago(lagTicks)
 	falling := n.chain.late >= 2*lagTicks && n.last.Index-n.commit >= before.last-before.commit
-	return 2*lately*slowTicks <= usual*lateTicks || falling || n.chain.late >= steadyTicks
+	return spare && 2*lately*slowTicks <= usual*lateTicks || falling || n.chain.late >= steadyTicks
 }
 
 // culprit is the receiver of a slow hop, unless that answers and gets nothing, or its feeder's last follower was slow too.

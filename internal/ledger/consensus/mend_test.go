@@ -148,3 +148,12 @@ func TestALeaderThatGaveWayForBeingSlowIsNotPutFirst(t *testing.T) {
 	s.carried(m[1], openingTicks)
 	require.False(t, m[1].node.peer(m[0].name).route.needed)
 }
+
+func TestAShortStopMovesNobodyWhenEveryFollowerIsNeeded(t *testing.T) {
+	s, m := chained(t)
+	s.crash(m[3])
+	s.crash(m[4])
+	s.carried(m[0], 100)
+	s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && sent.Appends() }
+	require.Zero(t, s.carried(m[0], lagTicks)[m[0].name+m[2].name])
+}
