@@ -59,7 +59,7 @@ type route struct {
 	leftAt     uint64
 	// moved is the time in which it gets no second feeder demoted.
 	moved stand
-	// blamed is the time for which it comes last, after it has held saves up. Until suspectUntil a slow follower of its own is its fault.
+	// blamed is the time for which it comes last, after it has held saves up. Until suspectUntil, another sign of that blames it.
 	blamed       stand
 	suspectUntil int
 

@@ -6,8 +6,8 @@ import "slices"
 // Either of its ends may be at fault. The one that is blamed goes to the end of the chain, where nothing waits for it.
 // Nothing moves the leader, and its link may simply be full. So it first tries whether the second follower does better than the first.
 
-// restTicks follow a change, for what had queued to be worked off.
-const restTicks = 40
+// restTicks follow a change, for what had queued to be worked off. A follower that is suspected twice in suspectTicks is blamed.
+const restTicks, suspectTicks = 40, 120
 
 type mending struct {
 	slow      *peer // the first follower that is overdue, while saves are late
@@ -72,7 +72,7 @@ func (n *Node) culprit(slow, feeder *peer) *peer {
 	if answers && n.ticks-slow.route.movedAt >= n.chain.wait || n.ticks < feeder.route.suspectUntil {
 		return feeder
 	}
-	feeder.route.suspectUntil = n.ticks + restTicks + steadyTicks
+	feeder.route.suspectUntil = n.ticks + suspectTicks
 	return slow
 }
 
@@ -83,9 +83,9 @@ func (n *Node) judgeTrial() (blamed bool) {
 	switch {
 	case !over && first < c.due:
 		return false
-	case first >= c.due: // It has recovered, or the trial would have gone on.
-		c.restUntil = n.ticks + restTicks
-	case by >= c.due:
+	case first >= c.due && n.ticks >= t.first.route.suspectUntil: // It has recovered. A starved machine does so again and again.
+		c.restUntil, t.first.route.suspectUntil = n.ticks+c.wait, n.ticks+suspectTicks
+	case max(first, by) >= c.due:
 		n.blame(t.first)
 		blamed = true
 	case by > first && 2*(by-first) > first-t.from: // It is half as quick again. On a full link it may only have the larger share.
@@ -105,8 +105,9 @@ func (n *Node) blame(p *peer) {
 	n.demote(p, p.route.blamed.ticks)
 }
 
-// sharesSlowHop reports whether a follower's entries take anything from the hop that saves are waiting for.
+// sharesSlowHop reports whether a follower's sender is what saves are waiting for. The slow one's feeder sees for itself whether
+// its link is short: the followers that it brings up to date may be the way round the slow one.
 func (n *Node) sharesSlowHop(p *peer) bool {
 	c := &n.chain
-	return c.late > 0 && (c.order == nil || !n.feeds(p) || c.slow != nil && (p.route.feeder == c.slow || p.route.feeder == c.slow.route.feeder))
+	return c.late > 0 && (c.order == nil || !n.feeds(p) || p.route.feeder == c.slow)
 }

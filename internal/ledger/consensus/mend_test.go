@@ -157,3 +157,26 @@ func TestAShortStopMovesNobodyWhenEveryFollowerIsNeeded(t *testing.T) {
 	s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && sent.Appends() }
 	require.Zero(t, s.carried(m[0], lagTicks)[m[0].name+m[2].name])
 }
+
+func TestAFirstFollowerThatKeepsStoppingBrieflyLeavesItsPlace(t *testing.T) {
+	s, m := chained(t)
+	s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && sent.Appends() && s.now%20 < 5 }
+	s.carried(m[0], steadyTicks)
+	require.False(t, m[0].node.peer(m[1].name).route.needed)
+}
+
+func TestAFeederYieldsToSavesOnlyWhileTheyWaitForItsOwnLink(t *testing.T) {
+	const size = 16 << 10
+	for _, queued := range []int{0, 2 * size} {
+		s, m := chained(t)
+		s.crash(m[3])
+		s.crash(m[4])
+		s.load(m[0], 300, size)
+		m[1].node.cfg.Queued = func(name string) int { return map[string]int{m[2].name: queued}[name] }
+		s.starve(m[2], 0.8)
+		s.load(m[0], slowTicks, size)
+		s.start(m[3])
+		s.load(m[0], steadyTicks, size)
+		require.Equal(t, queued == 0, m[3].node.last.Index+lagTicks >= m[0].node.last.Index, queued)
+	}
+}

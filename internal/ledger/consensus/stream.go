@@ -106,11 +106,12 @@ func (n *Node) tickStreams() {
 	n.flow(true)
 	g := n.growth
 	n.growth = growth{lastEntries: g.entries, lastBytes: g.bytes, usual: g.usual + (g.bytes-g.usual)/usualTicks}
+	crowded := n.savesQueue()
 	for _, p := range n.peers {
 		if s := p.stream; s != nil {
 			change := slower
 			// A feeder's answers go to the leader, so its queue is measured on the way there.
-			if s.credit <= 0 && s.haste != yielding && !n.congested(cmp.Or(n.source.leader, p)) {
+			if s.credit <= 0 && s.haste != yielding && !crowded && !n.congested(cmp.Or(n.source.leader, p)) {
 				change = faster
 			}
 			s.allowance = max(int(change*float64(s.allowance)), n.growth.lastBytes/leastCatchUpPart, leastCatchUp)
@@ -123,6 +124,16 @@ func (n *Node) tickStreams() {
 			s.spentBefore, s.spent = s.spent, 0
 		}
 	}
+}
+
+// savesQueue reports whether entries that saves need are waiting for this node's link.
+func (n *Node) savesQueue() bool {
+	for _, p := range n.peers {
+		if s := p.stream; s != nil && s.haste == prompt && n.cfg.Queued != nil && n.cfg.Queued(p.name) > max(n.growth.usual, leastQueued/2) {
+			return true
+		}
+	}
+	return false
 }
 
 // flow sends what each stream may. A batch for a spare follower waits to be filled, unless all are to be flushed.
