@@ -64,6 +64,7 @@ type route struct {
 	suspectUntil int
 
 	applyTime time.Duration
+	tether    tether
 
 	// matched says that Raft has found where its log matches this one. It has acknowledged all up to match.
 	matched bool
@@ -180,7 +181,7 @@ func (n *Node) chooseFeeders() {
 	if n.noteLateness(followers); n.mend(followers) {
 		followers = n.followers()
 	}
-	if n.chains(followers) {
+	if n.tickBrake(followers); n.chains(followers) {
 		n.chain.order = n.link(followers)
 	} else {
 		n.chain.order, n.chain.trial = nil, trial{}
