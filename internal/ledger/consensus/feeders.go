@@ -64,7 +64,6 @@ type route struct {
 	suspectUntil int
 
 	applyTime time.Duration
-	tether    tether
 
 	// matched says that Raft has found where its log matches this one. It has acknowledged all up to match.
 	matched bool
@@ -181,7 +180,7 @@ func (n *Node) chooseFeeders() {
 	if n.noteLateness(followers); n.mend(followers) {
 		followers = n.followers()
 	}
-	if n.tickBrake(followers); n.chains(followers) {
+	if n.chains(followers) {
 		n.chain.order = n.link(followers)
 	} else {
 		n.chain.order, n.chain.trial = nil, trial{}

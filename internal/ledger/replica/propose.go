@@ -140,9 +140,6 @@ func (e *engine) proposePending() {
 	ps.refuseIfStalled()
 	for ; len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight; ps.pending = ps.pending[1:] {
 		p, now := ps.pending[0], time.Now()
-		if p.saves != nil && e.node.Brakes() {
-			return
-		}
 		if len(ps.pending) == 1 && ps.hasRoom(p) && ps.paced(now, p.count, e.node.Late()) {
 			return
 		}
