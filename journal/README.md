@@ -72,6 +72,8 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [The ledger at 100,000 checks a second](ledger-at-100000.md)
 - [Streams: catching up outside the turn that commits](streams.md)
 - [The chain, and when it gives way to two branches](chain.md)
+- [Why half-idle followers fell behind, and the brake that was not kept](lagging-followers.md)
+- [Shorter entries between replicas](squeeze.md)
 - [A slow replica costs no more than a dead one](slow-leaders.md)
 - [One entry in 4 ms](entry-pace.md)
 - [A committed entry is final](committed-is-final.md)

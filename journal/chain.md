@@ -24,6 +24,8 @@ The first table caps what each replica sends at 230 Mbit/s, with Linux's HTB in 
 So each wins somewhere, and both are kept, as two shapes of one router. Under 10 MB a second a second copy costs little, and there are two branches. Above that, or on a link that cannot carry them, there is a chain.
 When saves are 50 to 75 ms late the leader tries the branches. If that helps they stay, and if not, its own link is full. Each choice stands for 2 s, and twice as long if it recurs.
 
+That rule kept a starved follower in the chain, and [was replaced](lagging-followers.md#the-chain-kept-its-slowest-hop). Under a heavy load the branches no longer stand.
+
 The driver's bodies are 700 bytes. Real proposals are about 40 bytes larger than its own, which would leave the leader near 870. That was not measured.
 
 ## What failed

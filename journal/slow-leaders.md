@@ -37,7 +37,7 @@ Now speed counts for more than distance in choosing that heir, and the old leade
 ## A majority that is current outside each zone
 
 With zones of two, two and one, that majority is every replica outside the leader's zone. To refuse work for its sake lets any one starved replica limit the ledger, which a dead one does not.
-The refusals would be certain misses, to shorten a pause that needs a second fault, after which that replica is the limit anyway. So **no such brake was built**, and the pause is a known issue.
+The refusals would be certain misses, to shorten a pause that needs a second fault, after which that replica is the limit anyway. So **no such brake was built** then, and the pause is a known issue. [One was built later, and removed](lagging-followers.md#the-brake).
 
 What is done instead removes the causes that were the ledger's own. In [a chain](chain.md) no pair of followers loses a full link to the other pair. The window no longer holds a far follower back.
 A follower that lags by 250 ms goes to the end of the chain, and one that is 1.5 times slower than its feeder feeds nobody while saves wait for it.

@@ -23,7 +23,7 @@ An earlier prototype took a save's p50 on journalled ext4 from 7.2 and 6.3 ms to
 - **The format.** The prototype made the slots larger, so 0.5.1 would have missed the second and gone on from an older note. The slots now stay where they were, with the copies after them. A note that has a copy
   has a version that 0.5.1 refuses, and none is written before cluster version 2.
 - **A copy that fits no log** stays in the note until the log gains an entry. The first draft dropped it at the start. A power cut followed by a start with the volume not mounted would then have needed an operator.
-- **Large batches**, of over 256 KiB, sync in turn as before. So do the first entries of a term, which keeps the rule for finishing a write to Raft's own: the same term at the same index means the same log.
+- **Large batches**, of over 256 KiB and [later of over 96](lagging-followers.md#smaller-things), sync in turn as before. So do the first entries of a term, which keeps the rule for finishing a write to Raft's own: the same term at the same index means the same log.
 
 ## What it gains by itself
 
