@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -28,7 +29,7 @@ import javax.net.ssl.TrustManagerFactory;
 /**
  * Calls a cluster from a tenant's backend. It is safe for concurrent use, so share one.
  *
- * <p>It spreads calls over the nearest coordinators, and tries another when one fails or is silent. Given two or more, it learns the rest.
+ * <p>It spreads calls over the nearest coordinators, and tries another when one fails or is slow. Given two or more, it learns the rest.
  * It follows no redirect, which would send the API key elsewhere, or fetch keys from there.
  */
 public final class Client {
@@ -40,6 +41,9 @@ public final class Client {
   private static final int SUCCESSES_PER_RETRY = 10;
   private static final int RETRY_BURST = 1000;
 
+  /** How often a call that has no answer looks whether it should be hedged. */
+  private static final int LOOK_MS = 20;
+
   private record Submission(String token, String[] reports) {}
 
   private record Reply(JsonObject json, Coordinator from) {}
@@ -47,6 +51,8 @@ public final class Client {
   private final Pool pool;
   private final Learner learner;
   private final Issued issued = new Issued();
+  /** Asks and submissions have one each, since a slow route to the ledger holds up only submissions. */
+  private final Map<Transport.Kind, Hedger> hedgers = Map.of(Transport.Kind.ASK, new Hedger(), Transport.Kind.SUBMIT, new Hedger());
   private final Duration timeout;
   private final AtomicInteger retryDebt = new AtomicInteger();
 
@@ -156,19 +162,31 @@ public final class Client {
     return true;
   }
 
-  /** Tries coordinators until one gives an answer that another would not better. One that gave none gets a second try. */
   private Reply call(Transport.Kind kind, String body, Dealer.Wish wish, long deadline) throws IOException, InterruptedException {
+    Hedger hedger = pool.oneUrl ? null : hedgers.get(kind);
+    try {
+      return tryEach(kind, body, wish, hedger, deadline);
+    } catch (ProblemException e) {
+      if (hedger != null) {
+        hedger.heed(e, Pool.now());
+      }
+      throw e;
+    }
+  }
+
+  /** Tries coordinators until one gives an answer that another would not better. One that gave none gets a second try. */
+  private Reply tryEach(Transport.Kind kind, String body, Dealer.Wish wish, Hedger hedger, long deadline) throws IOException, InterruptedException {
     List<Coordinator> tried = new ArrayList<>();
     List<Coordinator> broken = new ArrayList<>();
     boolean shed = false;
     IOException failure = new HttpTimeoutException("the call's time is up");
     for (int tries = 2 * pool.size(); tries > 0 && deadline - System.nanoTime() > 0; tries--) {
-      Coordinator next = pool.choose(wish, tried, shed, Pool.now());
+      Coordinator next = pool.choose(wish, tried, shed, c -> hedger == null || !hedger.avoids(c, Pool.now()), Pool.now());
       if (next == null) {
         break;
       }
-      try {
-        return new Reply(attempt(next, kind, body, wish, deadline), next);
+      try (Flight first = new Flight(next, kind, body, wish.area())) {
+        return hedger == null || failure instanceof ProblemException ? first.read(deadline) : hedged(first, hedger, deadline);
       } catch (ProblemException e) {
         if (!e.local() || e.unavailable() && !mayRetry()) {
           throw e;
@@ -186,32 +204,87 @@ public final class Client {
     throw failure;
   }
 
-  private JsonObject attempt(Coordinator c, Transport.Kind kind, String body, Dealer.Wish wish, long deadline) throws IOException, InterruptedException {
-    CompletableFuture<Answer> answer = new CompletableFuture<>();
-    double sentAt = Pool.now();
-    pool.begin(c, answer, sentAt);
+  /** If the call is late, a second coordinator gets it too, and the first answer counts. A failure of the second does not end the call. */
+  private Reply hedged(Flight first, Hedger hedger, long deadline) throws IOException, InterruptedException {
+    hedger.sent(first.to, first.sentAt);
+    boolean late = false;
+    while (!late && !endsBy(first.answer, Math.min(deadline - System.nanoTime(), LOOK_MS * 1_000_000L)) && deadline - System.nanoTime() > 0) {
+      late = Pool.now() - first.sentAt >= hedger.delayMs(first.to.rtt) && hedger.spend(first.to, Pool.now());
+    }
+    Coordinator other = late ? pool.chooseBeside(first.to, first.sentAt, hedger) : null;
+    if (other != null) {
+      try (Flight second = new Flight(other, first.kind, first.body, 0)) {
+        if (endsBy(CompletableFuture.anyOf(first.answer, second.answer), deadline - System.nanoTime()) && !first.answer.isDone()) {
+          Reply reply = second.read(deadline);
+          hedger.overtaken(first.to, Pool.now());
+          return reply;
+        }
+      } catch (IOException e) {
+        if (e instanceof ProblemException problem && !problem.local()) {
+          hedger.heed(problem, Pool.now());
+        }
+      }
+    }
+    Reply reply = first.read(deadline);
+    hedger.answered(first.to, Pool.now() - first.sentAt);
+    return reply;
+  }
+
+  private static boolean endsBy(Future<?> event, long nanos) throws InterruptedException {
     try {
-      c.transport.call(kind, body, answer);
-      JsonObject json = await(answer, deadline).read(c.url);
-      pool.succeeded(c, kind, wish.area(), sentAt);
-      retryDebt.updateAndGet(debt -> Math.max(debt - 1, 0));
-      return json;
-    } catch (IOException e) {
-      pool.failed(c, e);
-      throw e;
+      event.get(nanos, TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException e) {
+      return true;
     } catch (TimeoutException e) {
-      throw new HttpTimeoutException(c.url + " did not answer in time");
-    } finally {
-      answer.complete(null);
-      pool.end(c, answer);
+      return false;
     }
   }
 
-  private static Answer await(CompletableFuture<Answer> answer, long deadline) throws IOException, InterruptedException, TimeoutException {
-    try {
-      return answer.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
+  /** One call to one coordinator, which is sent as it is made. */
+  private final class Flight implements AutoCloseable {
+    final Coordinator to;
+    final Transport.Kind kind;
+    final String body;
+    final double sentAt = Pool.now();
+    final CompletableFuture<Answer> answer = new CompletableFuture<>();
+    private final int area;
+
+    Flight(Coordinator to, Transport.Kind kind, String body, int area) {
+      this.to = to;
+      this.kind = kind;
+      this.body = body;
+      this.area = area;
+      pool.begin(to, answer, sentAt);
+      to.transport.call(kind, body, answer);
+    }
+
+    Reply read(long deadline) throws IOException, InterruptedException {
+      try {
+        JsonObject json = await(deadline).read(to.url);
+        pool.succeeded(to, kind, area, sentAt);
+        retryDebt.updateAndGet(debt -> Math.max(debt - 1, 0));
+        return new Reply(json, to);
+      } catch (IOException e) {
+        pool.failed(to, e);
+        throw e;
+      } catch (TimeoutException e) {
+        throw new HttpTimeoutException(to.url + " did not answer in time");
+      }
+    }
+
+    private Answer await(long deadline) throws IOException, InterruptedException, TimeoutException {
+      try {
+        return answer.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
+      }
+    }
+
+    @Override
+    public void close() {
+      answer.complete(null);
+      pool.end(to, answer);
     }
   }
 

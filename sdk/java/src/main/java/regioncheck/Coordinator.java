@@ -51,7 +51,7 @@ final class Coordinator {
   double pingedAt = Pool.NEVER;
   int unpinged;
   /** The shortest recent round trip, as the longer ones met a queue. It is infinite until one is known. */
-  double rtt = Double.POSITIVE_INFINITY;
+  volatile double rtt = Double.POSITIVE_INFINITY;
   private final Deque<Double> trips = new ArrayDeque<>();
   private double trippedAt;
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A client's coordinators: which are well, and which gets a call. It follows the Go client's pool.go, which has the reasons. */
 final class Pool {
@@ -66,14 +67,26 @@ final class Pool {
    * if all are. After one has shed the call, only those that have shed nothing lately are left.
    */
   synchronized Coordinator choose(Dealer.Wish wish, List<Coordinator> tried, boolean shed, double now) {
+    return choose(wish, tried, shed, c -> true, now);
+  }
+
+  /** The same, but it takes one that is not good only if no other is left. */
+  synchronized Coordinator choose(Dealer.Wish wish, List<Coordinator> tried, boolean shed, Predicate<Coordinator> good, double now) {
     List<Coordinator> left = new ArrayList<>(members);
     Dealer.prefer(left, c -> !c.down);
     left.removeIf(c -> tried.contains(c) || shed && (c.down || now < c.fullUntil));
     if (left.isEmpty()) {
       return null;
     }
+    Dealer.prefer(left, good);
     boolean keeps = left.contains(wish.issuer()) && wish.issuer().backlog.waitMs <= ISSUER_PATIENCE_MS;
     return keeps ? wish.issuer() : dealer.deal(left, members, wish.area(), now);
+  }
+
+  /** Returns a coordinator for a second copy of a late call, or null. One that has said nothing since may be behind the same fault. */
+  synchronized Coordinator chooseBeside(Coordinator late, double sentAt, Hedger hedger) {
+    List<Coordinator> unfit = members.stream().filter(c -> c == late || hedger.isSlow(c)).toList();
+    return choose(Dealer.Wish.ANYWHERE, unfit, true, c -> c.heardAt >= sentAt, now());
   }
 
   /** Notes a call that is being sent. The pool fails it with {@link Silence} if it should go to another. */

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.AfterEach;
@@ -112,6 +113,30 @@ class ClientTest {
     for (int region = 0; region < 10; region++) {
       assertEquals("t", client(dead, well).challenge(new Ask("ann", "key", List.of("R" + region))).token());
     }
+  }
+
+  @Test
+  void aLateCallAlsoGoesToASecondCoordinator() throws Exception {
+    List<String> urls = List.of(coordinator(OK), coordinator(OK));
+    client(urls.get(0)).challenge(ASK); // A cold JVM is slow to make its first handshake.
+    together = new CountDownLatch(2);
+    Client client = new Client(urls, "key", tls, Duration.ofMillis(Stream.ANSWER_MS - 1)); // It has no time to give one up.
+    assertEquals("t", client.submit("t", "[]").token());
+  }
+
+  @Test
+  void hedgesHaveABudgetButForThoseOfASlowCoordinatorAndPauseAfterARetryLater() {
+    Hedger hedger = new Hedger();
+    Coordinator c = new Coordinator("https://c1.test", null, false);
+    assertEquals(50, IntStream.range(0, 100).filter(i -> hedger.spend(c, 0)).count());
+    IntStream.range(0, 3).forEach(i -> hedger.overtaken(c, 0));
+    assertTrue(hedger.spend(c, 0) && hedger.avoids(c, 499) && !hedger.avoids(c, 500));
+    hedger.sent(c, 500);
+    assertTrue(hedger.avoids(c, 1499));
+    hedger.heed(new Answer(429, problem(429, "overloaded", 700, true).body()).problem(), 0);
+    assertTrue(!hedger.spend(c, 1699) && hedger.spend(c, 1700));
+    hedger.answered(c, 10);
+    assertFalse(hedger.isSlow(c));
   }
 
   @Test
