@@ -54,7 +54,10 @@ func (f *failover) overtake(ctx context.Context, h *hedger, slow *flight, attemp
 	// One that has said nothing since may be behind the same fault.
 	t.avoid = func(c *coordinator, _ time.Time) bool { return c.heardAt.Before(slow.sentAt) }
 	f.mu.Lock()
-	t.tried = slices.DeleteFunc(slices.Clone(f.pool.members), func(c *coordinator) bool { return c != slow.to && !h.slow(c) })
+	fit := slices.DeleteFunc(slices.Clone(f.pool.members), func(c *coordinator) bool { return c == slow.to || h.slow(c) })
+	now := time.Now()
+	fit = prefer(fit, func(c *coordinator) bool { return !c.down && !h.stalled(c, now) })
+	t.tried = slices.DeleteFunc(slices.Clone(f.pool.members), func(c *coordinator) bool { return slices.Contains(fit, c) })
 	f.mu.Unlock()
 	if _, _, err := f.once(ctx, t); err != nil {
 		if problem, answered := errors.AsType[*api.Problem](err); answered && problem.Everywhere {

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -85,6 +87,34 @@ func TestASlowCoordinatorLosesItsCallsUntilItIsWell(t *testing.T) {
 			assert.Greater(t, p.calls[first], 75)
 		})
 	}
+}
+
+// distances answers pings after each host's round trip.
+type distances map[string]time.Duration
+
+func (d distances) RoundTrip(r *http.Request) (*http.Response, error) {
+	httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{})
+	time.Sleep(d[r.URL.Host])
+	return httptest.NewRecorder().Result(), nil
+}
+
+// The first two are a zone that is cut off from the ledger. They still answer pings.
+func TestAHedgeGoesToNoCoordinatorThatIsAsStuck(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		t.Helper()
+		const far = "test://c"
+		p.pool.members = append(p.pool.members, newCoordinator(far))
+		p.ping.current = new(http.Transport)
+		p.ping.current.RegisterProtocol("test", distances{"c": quick})
+		p.load(500, time.Millisecond, taking(quick, quick))
+		p.load(200, 5*time.Millisecond, func(ctx context.Context, base string) error {
+			if base == far {
+				return sleep.For(ctx, quick)
+			}
+			return sleep.For(ctx, 1500*time.Millisecond)
+		})
+		assert.Less(t, p.longest, 500*time.Millisecond)
+	})
 }
 
 func TestHedgesKeepToTheirBudgetWhenAllAreSlow(t *testing.T) {

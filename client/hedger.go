@@ -32,6 +32,8 @@ type hedger struct {
 	pausedUntil time.Time
 	unhedged    []*flight // and some that have ended
 	suspects    map[*coordinator]suspect
+	// owedSince has when each coordinator got the first call that was sent after its last success.
+	owedSince map[*coordinator]time.Time
 }
 
 // A flight is an attempt that may be hedged.
@@ -50,7 +52,7 @@ type suspect struct {
 }
 
 func newHedger() *hedger {
-	return &hedger{suspects: map[*coordinator]suspect{}}
+	return &hedger{suspects: map[*coordinator]suspect{}, owedSince: map[*coordinator]time.Time{}}
 }
 
 func (h *hedger) slow(c *coordinator) bool { return h.suspects[c].overtaken >= slowAfter }
@@ -60,6 +62,13 @@ func (h *hedger) avoids(c *coordinator, now time.Time) bool {
 	return h.slow(c) && now.Before(h.suspects[c].trialAt)
 }
 
+// stalled reports whether a coordinator has had calls for a while, and finished none. It may still answer all else, as does
+// one whose zone is cut off from the ledger.
+func (h *hedger) stalled(c *coordinator, now time.Time) bool {
+	since, owes := h.owedSince[c]
+	return owes && now.Sub(since) >= c.rtt()+leastHedgeDelay/2
+}
+
 // delay is very long for a coordinator whose round trip is not known.
 func (h *hedger) delay(c *coordinator) time.Duration {
 	return c.rtt() + min(max(3*h.usual, leastHedgeDelay), mostHedgeDelay)
@@ -67,6 +76,9 @@ func (h *hedger) delay(c *coordinator) time.Duration {
 
 func (h *hedger) sent(f *flight) {
 	h.unhedged = append(h.unhedged, f)
+	if _, owes := h.owedSince[f.to]; !owes {
+		h.owedSince[f.to] = f.sentAt
+	}
 	if s := h.suspects[f.to]; h.slow(f.to) {
 		s.trialGap = min(2*s.trialGap, mostTrialGap)
 		s.trialAt = f.sentAt.Add(s.trialGap)
@@ -79,6 +91,7 @@ func (h *hedger) ended(f *flight, succeeded bool, now time.Time) {
 	if !succeeded {
 		return
 	}
+	delete(h.owedSince, f.to)
 	took := now.Sub(f.sentAt)
 	if took < max(h.delay(f.to), 2*h.usual) {
 		delete(h.suspects, f.to)

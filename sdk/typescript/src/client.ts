@@ -197,9 +197,11 @@ export class Client {
 
   /** Sends late calls to a second coordinator too, if one is well and has room. A failure there ends no call. */
   async #overtake(kind: CallKind, hedger: Hedger, late: { coordinator: Coordinator; sentAt: number }, items: Pending[], signal: Cancellation): Promise<void> {
-    const slow = this.#pool.members.filter((c) => c === late.coordinator || hedger.slow(c));
+    const fit = this.#pool.members.filter((c) => c !== late.coordinator && !hedger.slow(c));
+    const moving = fit.filter((c) => !c.down && !hedger.stalled(c));
+    const unfit = this.#pool.members.filter((c) => !(moving.length > 0 ? moving : fit).includes(c));
     // One that has said nothing since may be behind the same fault.
-    const second = this.#pool.take({}, slow, true, (c) => c.heardAt < late.sentAt);
+    const second = this.#pool.take({}, unfit, true, (c) => c.heardAt < late.sentAt);
     if (!second) return;
     const answers = second.transport.call(kind, items.map(({ body }) => body), signal);
     await Promise.allSettled(

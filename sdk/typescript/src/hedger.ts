@@ -29,6 +29,13 @@ export class Hedger {
   #budget = mostHedges;
   #pausedUntil = -Infinity;
   readonly #suspects = new Map<Coordinator, Suspect>();
+  /** When each coordinator got the first call that was sent after its last success. */
+  readonly #owedSince = new Map<Coordinator, number>();
+
+  /** Says whether it has had calls for a while, and finished none. It may still answer all else. */
+  stalled(coordinator: Coordinator): boolean {
+    return performance.now() - (this.#owedSince.get(coordinator) ?? Infinity) >= coordinator.rtt + leastDelayMs / 2;
+  }
 
   slow(coordinator: Coordinator): boolean {
     return (this.#suspects.get(coordinator)?.overtaken ?? 0) >= slowAfter;
@@ -47,6 +54,7 @@ export class Hedger {
       suspect.trialAt = performance.now() + suspect.trialGapMs;
     }
     const sentAt = performance.now();
+    if (!this.#owedSince.has(coordinator)) this.#owedSince.set(coordinator, sentAt);
     const look = () => {
       if (performance.now() - sentAt >= this.#delayMs(coordinator) && this.#allows(coordinator, open())) hedge();
       else timer = setTimeout(look, askAgainMs);
@@ -56,6 +64,7 @@ export class Hedger {
   }
 
   answered(coordinator: Coordinator, tookMs: number, calls: number): void {
+    this.#owedSince.delete(coordinator);
     if (tookMs < Math.max(this.#delayMs(coordinator), 2 * this.#usualMs)) this.#suspects.delete(coordinator);
     this.#usualMs += (tookMs - this.#usualMs) / 32;
     this.#budget = Math.min(this.#budget + calls * hedgesEarned, mostHedges);

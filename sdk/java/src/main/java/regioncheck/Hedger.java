@@ -30,6 +30,8 @@ final class Hedger {
   }
 
   private final Map<Coordinator, Suspect> suspects = new WeakHashMap<>();
+  /** When each coordinator got the first call that was sent after its last success. */
+  private final Map<Coordinator, Double> owedSince = new WeakHashMap<>();
   private double usualMs;
   private int debt;
   private double pausedUntil = Pool.NEVER;
@@ -44,12 +46,18 @@ final class Hedger {
     return isSlow(c) && now < suspects.get(c).trialAt;
   }
 
+  /** Says whether a coordinator has had calls for a while, and finished none. It may still answer all else. */
+  synchronized boolean isStalled(Coordinator c, double now) {
+    return now - owedSince.getOrDefault(c, now) >= c.rtt + LEAST_DELAY_MS / 2.0;
+  }
+
   /** It is infinite if the round trip is not known. */
   synchronized double delayMs(double rtt) {
     return rtt + Math.min(Math.max(3 * usualMs, LEAST_DELAY_MS), MOST_DELAY_MS);
   }
 
   synchronized void sent(Coordinator c, double now) {
+    owedSince.putIfAbsent(c, now);
     if (isSlow(c)) {
       Suspect s = suspects.get(c);
       s.trialGapMs = Math.min(2 * s.trialGapMs, MOST_TRIAL_GAP_MS);
@@ -58,6 +66,7 @@ final class Hedger {
   }
 
   synchronized void answered(Coordinator c, double tookMs) {
+    owedSince.remove(c);
     if (tookMs < Math.max(delayMs(c.rtt), 2 * usualMs)) {
       suspects.remove(c);
     }

@@ -85,7 +85,10 @@ final class Pool {
 
   /** Returns a coordinator for a second copy of a late call, or null. One that has said nothing since may be behind the same fault. */
   synchronized Coordinator chooseBeside(Coordinator late, double sentAt, Hedger hedger) {
-    List<Coordinator> unfit = members.stream().filter(c -> c == late || hedger.isSlow(c)).toList();
+    List<Coordinator> fit = new ArrayList<>(members);
+    fit.removeIf(c -> c == late || hedger.isSlow(c));
+    Dealer.prefer(fit, c -> !c.down && !hedger.isStalled(c, now()));
+    List<Coordinator> unfit = members.stream().filter(c -> !fit.contains(c)).toList();
     return choose(Dealer.Wish.ANYWHERE, unfit, true, c -> c.heardAt >= sentAt, now());
   }
 

@@ -135,8 +135,10 @@ class ClientTest {
     assertTrue(hedger.avoids(c, 1499));
     hedger.heed(new Answer(429, problem(429, "overloaded", 700, true).body()).problem(), 0);
     assertTrue(!hedger.spend(c, 1699) && hedger.spend(c, 1700));
+    c.rtt = 10;
+    assertTrue(!hedger.isStalled(c, 559) && hedger.isStalled(c, 560));
     hedger.answered(c, 10);
-    assertFalse(hedger.isSlow(c));
+    assertFalse(hedger.isSlow(c) || hedger.isStalled(c, 560));
   }
 
   @Test
