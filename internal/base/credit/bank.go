@@ -43,6 +43,8 @@ const (
 	steepRush = 1.35
 	// A queue is going away while so many times more is served than arrives.
 	goingAway = 1.08
+	// Service that comes in bursts shows its rate in burstsSettleIn, unless that is rising.
+	burstsSettleIn = 800 * ms
 	// A wait grows once it has risen in so many steps in a row. A pause or a longer route raises it only once.
 	growingSteps = 3
 	// Modest tenants may have assuredShare of the capacity, however deep the cut. With a half, the queue could stand.
@@ -264,9 +266,22 @@ func (b *Bank) full() bool {
 	swamped := b.queue > b.Long && all.Arrived > flood*b.capacity
 	// Asks that were refused during a stall have brought no work yet.
 	stalled := all.Demand > b.asks(carried) && all.Wait-b.floor > LongestPause
-	fallen := b.queue > b.longest && all.Wait-b.floor > b.Long && all.Arrived > rush*b.service.rate && b.service.settled(2*all.Wait)
 	stands := b.queue > b.Long && b.stood >= b.patience
-	return rushed && (grows || swamped) || stalled || fallen || stands || b.Overflowing && b.queue > b.Short || all.Backlog > LongestBacklog
+	return rushed && (grows || swamped) || stalled || b.fallen() || stands || b.Overflowing && b.queue > b.Short || all.Backlog > LongestBacklog
+}
+
+// fallen reports whether the open work would be late at the rate that the resource has settled at.
+func (b *Bank) fallen() bool {
+	all, s := &b.all, &b.service
+	if all.Wait-b.floor <= b.Long || s.steps[0] == 0 { // A pause says nothing of that rate.
+		return false
+	}
+	if b.queue > b.longest && all.Arrived > rush*s.rate && s.settled(2*all.Wait) {
+		return true
+	}
+	// Service that comes in bursts never looks settled, except over a longer time, and over all coordinators.
+	mean := s.mean(lumpySteps)
+	return b.Shared && b.stood >= burstsSettleIn && timeFor(all.Open, mean)-b.floor > b.longest && s.mean(lumpySteps/2) < mean
 }
 
 // busy reports whether a limit stands behind a queue, so that the resource serves all that it can.

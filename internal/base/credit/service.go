@@ -52,10 +52,10 @@ func (s *service) mean(steps int) (mean float64) {
 
 func (s *service) watchAfresh() { s.low, s.high, s.sinceHigh = s.rate, s.rate, 0 }
 
-// settled reports whether the rate is all that the resource will give to a queue. It is not in a pause, nor while a window
-// opens, as after a pause or on a longer route. That brings a new high within the given time.
+// settled reports whether the rate is all that the resource will give to a queue. It is not while a window opens,
+// as after a pause or on a longer route. That brings a new high within the given time.
 func (s *service) settled(within time.Duration) bool {
-	return s.steps[0] > 0 && (s.high < openedBy*s.low || s.sinceHigh > within)
+	return s.high < openedBy*s.low || s.sinceHigh > within
 }
 
 // timeFor is how long some work takes at a rate.

@@ -80,3 +80,16 @@ func TestALimitDoesNotOutlastItsCauseBehindADelay(t *testing.T) {
 		})
 	}
 }
+
+// Half of the time no commit is answered, as when a link spreads over several connections and one of them is slow.
+func TestAFallIsRefusedInTimeThoughAnswersComeInBursts(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := sim{seed: seed, link: 5600, narrowed: 2800, distance: 24 * ms, patient: true, relayStalls: stolen(seed, 0.5, 100*ms)}
+			large, _ := s.beside(steady(0, 10, 4900))
+			t.Log(large.longest())
+			assert.Less(t, large.longest(), 2*time.Second)
+		})
+	}
+}
