@@ -2,6 +2,7 @@ package pick
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,50 +13,67 @@ import (
 )
 
 const (
+	// A hint is moved to the middle of its cell, which is cellKm wide, or in a small region a share of its reach.
+	cellKm, cellShare = 2.0, 0.02
 	// A set that was chosen under load is reused for at most loadedUses picks, and only while the load of its busiest member
 	// has changed by less than loadDrift. So the work of a crowded cell is still spread, and moves as the load does.
 	loadedUses, loadDrift = 16, 0.15
-	// memorySlots take 19 MiB.
-	memorySlots = 1 << 17
+	// memorySlots take 19 MiB. A set may take any of a bucket's ways, or busy cells would keep driving each other out.
+	memorySlots, ways = 1 << 17, 4
 	// aimSlots hold the second looks of a few turns.
 	aimSlots = 1 << 10
 )
+
+// cell is a square of the map. The zero cell stands for no hint.
+type cell struct {
+	row, column int32
+	hinted      bool
+}
+
+// cellOf returns a hint's cell, and the hint that stands for all in it.
+func (p *Picker) cellOf(hint *geo.Point) (c cell, middle geo.Point) {
+	if hint == nil || !hint.Valid() {
+		return c, middle
+	}
+	row, column := math.Round(hint.Lat/p.cellSize.Lat), math.Round(hint.Lon/p.cellSize.Lon)
+	return cell{int32(row), int32(column), true},
+		geo.Point{Lat: min(max(row*p.cellSize.Lat, -90), 90), Lon: min(max(column*p.cellSize.Lon, -180), 180)}
+}
+
+// cellSizeAt is in degrees.
+func cellSizeAt(centre geo.Point, reachKm float64) geo.Point {
+	degrees := min(cellKm, max(cellShare*reachKm, 0.01)) / geo.EarthRadiusKm / geo.RadiansPerDegree
+	return geo.Point{Lat: degrees, Lon: degrees / max(math.Cos(centre.Lat*geo.RadiansPerDegree), 0.2)}
+}
 
 // Memory spares the search for a set in a cell that has had one, for any number of pickers. It gives what a search might:
 // a set is reused only while its members stay as they were, and those that the search found down are still down. It is
 // safe for concurrent use.
 type Memory struct {
-	seed  maphash.Seed
-	slots [memorySlots]memorySlot
-	aims  [aimSlots]atomic.Pointer[aimed]
+	seed    maphash.Seed
+	buckets [memorySlots / ways]bucket
+	aims    [aimSlots]atomic.Pointer[aimed]
 }
 
-type memorySlot struct {
+type bucket struct {
 	sync.Mutex
-	remembered
+	digests [ways]uint64 // of the questions
+	usedAt  [ways]uint32 // by the count of its uses
+	uses    uint32
+	sets    [ways]remembered
 }
 
 type question struct {
 	picker uint64
 	cell
 	anchors, discs, quorum uint8
-	kind                   kind
+	avoiding               bool // it asks for the set that replaces one with a suspect
 }
-
-// A kind of question asks for a cell's usual set, or for the one that replaces a set with a suspect or a full verifier.
-type kind uint8
-
-const (
-	usualSet kind = iota
-	withoutSuspects
-	withRoom
-)
 
 type remembered struct {
 	question
 	count   uint8
 	loaded  bool // a busy verifier had a part in the choice
-	split   bool // the set is too close a call for so wide a cell
 	uses    uint8
 	busiest float32 // of its members, when it was chosen
 	passed  passedOver
@@ -97,17 +115,16 @@ func NewMemory() *Memory { return &Memory{seed: maphash.MakeSeed()} }
 func (m *Memory) Choose(p *Picker, hint *geo.Point, policy api.Policy, load Load, prepared ...int) ([]Choice, error) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
-	c := p.widestCell(hint)
-	choices, err := m.usual(d, c, policy, load)
-	for choices == nil && err == nil {
-		c = p.cellOf(*hint, c.halvings+1)
-		choices, err = m.usual(d, c, policy, load)
+	c, middle := d.cellOf(hint)
+	if c.hinted {
+		hint = &middle
 	}
+	choices, err := m.usual(d, c, hint, policy, load)
 	unprepared := func(c Choice) bool { return c.Role != Spare && !slices.Contains(prepared, c.Index) }
 	if err == nil && len(prepared) > 0 && slices.ContainsFunc(choices, unprepared) {
 		d.prepared = prepared
 		defer func() { d.prepared = nil }()
-		if err = d.choose(p.middleOf(c), policy, load); err == nil {
+		if err = d.choose(hint, policy, load); err == nil {
 			choices = d.choices()
 		}
 	}
@@ -117,72 +134,42 @@ func (m *Memory) Choose(p *Picker, hint *geo.Point, policy api.Policy, load Load
 	return choices, nil
 }
 
-// usual returns the cell's set, and searches for one if it has none that is still good. It returns none if the cell is split.
-func (m *Memory) usual(d *draft, c cell, policy api.Policy, load Load) ([]Choice, error) {
+// usual returns the cell's set, and searches for one if it has none that is still good.
+func (m *Memory) usual(d *draft, c cell, hint *geo.Point, policy api.Policy, load Load) ([]Choice, error) {
 	d.reset(policy, load)
 	q := d.question(c, policy)
-	if known := m.lookUp(q); known.question == q && known.stillGood(load) {
-		if known.split {
-			return nil, nil
-		}
-		if d.fleetFault() == nil {
-			return known.recall(), nil
-		}
+	if known := m.lookUp(q); known.question == q && known.stillGood(load) && d.fleetFault() == nil {
+		return known.recall(), nil
 	}
-	if err := d.choose(d.middleOf(c), policy, load); err != nil {
+	if err := d.choose(hint, policy, load); err != nil {
 		return nil, err
 	}
-	choices, split := d.choices(), c.canSplit() && d.closeCall(c)
-	if split || !d.passed.tooMany { // A split that outlives its cause costs only searches.
-		m.keep(remembered{question: q, loaded: d.busiest >= lightLoad, split: split, passed: d.passed}, choices, load)
-	}
-	if split {
-		return nil, nil
+	choices := d.choices()
+	if !d.passed.tooMany {
+		m.keep(remembered{question: q, loaded: d.busiest >= lightLoad, passed: d.passed}, choices, load)
 	}
 	return choices, nil
 }
 
-// questionAt is of the cell in which Choose last found the hint's set.
-func (m *Memory) questionAt(p *Picker, hint *geo.Point, policy api.Policy, of kind) question {
-	q := p.question(p.widestCell(hint), policy)
-	for q.canSplit() && m.isSplit(q) {
-		q.cell = p.cellOf(*hint, q.halvings+1)
-	}
-	q.kind = of
-	return q
-}
-
 // Avoiding is p.Avoiding for the middle of the hint's cell. Its result is reused like a set that was chosen under load, while
-// the given set and the suspects in both stay the same.
+// it has no suspect, or while the given set and the suspects in both stay the same.
 func (m *Memory) Avoiding(p *Picker, given []Choice, hint *geo.Point, policy api.Policy, load Load, suspect func(i int) bool) []Choice {
 	if suspectsIn(given, suspect) == 0 {
 		return given
 	}
-	q := m.questionAt(p, hint, policy, withoutSuspects)
+	c, middle := p.cellOf(hint)
+	if c.hinted {
+		hint = &middle
+	}
+	q := p.question(c, policy)
+	q.avoiding = true
 	if known := m.lookUp(q); known.question == q && known.stillGood(load) {
-		if choices := known.recall(); known.grounds == m.groundsOf(given, choices, suspect) {
+		if choices := known.recall(); suspectsIn(choices, suspect) == 0 || known.grounds == m.groundsOf(given, choices, suspect) {
 			return choices
 		}
 	}
-	choices := p.Avoiding(given, p.middleOf(q.cell), policy, load, suspect)
+	choices := p.Avoiding(given, hint, policy, load, suspect)
 	m.keep(remembered{question: q, loaded: true, grounds: m.groundsOf(given, choices, suspect)}, choices, load)
-	return choices
-}
-
-// Instead is p.Instead for the middle of the hint's cell. Its result is reused like a set that was chosen under load, while
-// the given set stays the same and all of the result have room.
-func (m *Memory) Instead(p *Picker, given []Choice, hint *geo.Point, policy api.Policy, load Load, hasRoom func(i int) bool) []Choice {
-	q := m.questionAt(p, hint, policy, withRoom)
-	grounds := m.groundsOf(given, nil, func(int) bool { return false })
-	if known := m.lookUp(q); known.question == q && known.grounds == grounds && known.stillGood(load) {
-		if choices := known.recall(); !slices.ContainsFunc(choices, func(c Choice) bool { return !hasRoom(c.Index) }) {
-			return choices
-		}
-	}
-	choices := p.Instead(given, p.middleOf(q.cell), policy, load, hasRoom)
-	if choices != nil {
-		m.keep(remembered{question: q, loaded: true, grounds: grounds}, choices, load)
-	}
 	return choices
 }
 
@@ -214,24 +201,23 @@ func (p *Picker) question(c cell, policy api.Policy) question {
 	return question{picker: p.id, cell: c, anchors: uint8(needs.anchors), discs: uint8(needs.discs), quorum: uint8(quorum)}
 }
 
-func (m *Memory) slotOf(q question) *memorySlot {
-	return &m.slots[maphash.Comparable(m.seed, q)%memorySlots]
+// lock returns the question's bucket, locked, and its digest.
+func (m *Memory) lock(q question) (*bucket, uint64) {
+	digest := maphash.Comparable(m.seed, q)
+	b := &m.buckets[digest%uint64(len(m.buckets))]
+	b.Lock()
+	b.uses++
+	return b, digest
 }
 
-func (m *Memory) isSplit(q question) bool {
-	slot := m.slotOf(q)
-	slot.Lock()
-	defer slot.Unlock()
-	return slot.question == q && slot.split
-}
-
-// lookUp counts a use of the question's slot, and returns what that held, which may answer another question.
-func (m *Memory) lookUp(q question) remembered {
-	slot := m.slotOf(q)
-	slot.Lock()
-	defer slot.Unlock()
-	known := slot.remembered
-	slot.uses = min(slot.uses+1, loadedUses)
+// lookUp counts a use of the question's set, and returns that. If there is none, the result has another question.
+func (m *Memory) lookUp(q question) (known remembered) {
+	b, digest := m.lock(q)
+	defer b.Unlock()
+	if way := slices.Index(b.digests[:], digest); way >= 0 {
+		known = b.sets[way]
+		b.sets[way].uses, b.usedAt[way] = min(known.uses+1, loadedUses), b.uses
+	}
 	return known
 }
 
@@ -242,10 +228,13 @@ func (m *Memory) keep(r remembered, choices []Choice, load Load) {
 		r.choices[i].index, r.choices[i].neededMicros = uint32(choice.Index), uint32(choice.Needed.Microseconds())
 	}
 	r.busiest, _ = r.load(load)
-	slot := m.slotOf(r.question)
-	slot.Lock()
-	defer slot.Unlock()
-	slot.remembered = r
+	b, digest := m.lock(r.question)
+	defer b.Unlock()
+	way := slices.Index(b.digests[:], digest)
+	if way < 0 {
+		way = slices.Index(b.usedAt[:], slices.Min(b.usedAt[:]))
+	}
+	b.digests[way], b.usedAt[way], b.sets[way] = digest, b.uses, r
 }
 
 // load is that of the set's busiest member, and says whether all are usable.
@@ -265,9 +254,6 @@ func (r *remembered) stillGood(load Load) bool {
 		return false
 	}
 	busiest, usable := r.load(load)
-	if r.split {
-		return usable
-	}
 	if r.loaded {
 		return usable && r.uses < loadedUses && max(busiest-r.busiest, r.busiest-busiest) < loadDrift
 	}
