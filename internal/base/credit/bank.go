@@ -254,20 +254,31 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 // full reports whether the queue needs a limit. A short one does if it grows under more load than the resource is known to
 // carry. Any other load would have fitted a moment ago, so its queue may pass, for as long as no check would be late.
 func (b *Bank) full() bool {
-	all, carried := &b.all, rush*b.capacity+leastRush
+	all, asked, carried := &b.all, b.liveDemand(), rush*b.capacity+leastRush
 	steep := carried
 	if b.Shared {
 		steep = steepRush*b.capacity + leastRush
 	}
-	rushed := all.Arrived > steep && all.Demand > steep*b.leastAsks && all.Wait-b.usual > b.Short
+	rushed := all.Arrived > steep && asked > steep*b.leastAsks && all.Wait-b.usual > b.Short
 	// On a long route a window that opens raises the wait too, for a few round trips.
 	grows := b.rises >= growingSteps+int(2*min(b.floor, b.usual)/b.Step)
 	// On a thin link answers come too far apart to show the growth.
 	swamped := b.queue > b.Long && all.Arrived > flood*b.capacity
 	// Asks that were refused during a stall have brought no work yet.
-	stalled := all.Demand > b.asks(carried) && all.Wait-b.floor > LongestPause
+	stalled := asked > b.asks(carried) && all.Wait-b.floor > LongestPause
 	stands := b.queue > b.Long && b.stood >= b.patience
 	return rushed && (grows || swamped) || stalled || b.fallen() || stands || b.Overflowing && b.queue > b.Short || all.Backlog > LongestBacklog
+}
+
+// liveDemand leaves out users that have fallen silent. Their load may have moved to the others, and would then count twice.
+func (b *Bank) liveDemand() float64 {
+	demand := b.all.Demand
+	for _, c := range b.claims {
+		if b.steppedAt-c.at > 2*b.Step {
+			demand -= c.Demand
+		}
+	}
+	return demand
 }
 
 // fallen reports whether the open work would be late at the rate that the resource has settled at.

@@ -146,3 +146,10 @@ func FuzzAnyClaimGetsAFiniteGrant(f *testing.F) {
 		}
 	})
 }
+
+func TestALoadThatHasLeftASilentUserIsNoRush(t *testing.T) {
+	p := carrying(1000)
+	for wait := 100 * ms; wait < 400*ms; wait += 50 * ms {
+		require.Zero(t, p.play(p.Step, claimOf(2000, 3000, 1000, wait)).Budget, wait)
+	}
+}
