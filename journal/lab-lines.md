@@ -111,3 +111,7 @@ d28a2702 ran once each on 27 machines: four for the load, 12 for verifiers, six 
 - The half herd's first limit was the product's: 537,806 of 575,253 refusals came from full coordinators, at about 8,000 checks a second each. Twelve stations were too few as well, since verifiers lagged.
 - A station's machine spends 1.4 cores on its tunnel, its proxy and the station's process. With one thread that process takes 0.25, which is little gain.
 - The gauge did foresee the two starved coordinators, at 34 and 53%. They had no spare in their zone.
+
+## The third question
+
+Do nine coordinators and 14 stations carry half of the herd, now that coordinators are cheaper, each zone has a spare, and stations' verifiers keep their priority?
