@@ -115,3 +115,27 @@ d28a2702 ran once each on 27 machines: four for the load, 12 for verifiers, six 
 ## The third question
 
 Do nine coordinators and 14 stations carry half of the herd, now that coordinators are cheaper, each zone has a spare, and stations' verifiers keep their priority?
+
+b67433b4 ran once each, with profiles, on other machines. **They were a far worse draw, so the question is not answered.** The gauge's median was 1,500 against 1,920, and four spares replaced machines that lost up to 56%. No cheater passed.
+
+| | Half of `herd`, on 31 machines | `three-sites`, on 25 |
+|---|---|---|
+| Hosts took, mean and most, % (before: 11, 58) | 20, 68 | 24, 62 |
+| Verdicts a second at the peak | 21,015 of 50,077 | 17,696 |
+| Missed in a million | 655,958 | 329,677 |
+| Confirmed, % of the provable | 24 | 60 |
+| Late at p99, ms | 5.7 | 7.1 |
+| Queued for a line at p99, ms | 1,064 | 324 |
+| The proxies' lateness at p99, ms | 53 | 27 |
+
+- **The lab was a limit again.** In the half herd two stations lost 57% and queued in spite of their reserves. In `three-sites` one of two load machines lost 62%.
+- The ledger refused 859,843 asks. Its replicas had four cores, and two of them lost 47 and 68%.
+- Two changes were in these runs, and both are undone, since they may have made it worse and showed no gain. Verifiers kept their priority (124e2a6f), which had halved their wait for a core on one machine; a starved station's proxy then got a third of its usual CPU.
+  And stations had a sixth fewer lines, so that reserves worked even where the host took 2%.
+
+## What stands in the way
+
+**Three times cheaper is not shown.** On the same machines the lines went from 1,107 µs a check to about 680 at 18,000 a second, and they took 773 for each verdict of the half herd. The herd's 28 stations should have about 56 lines, which is 560 µs against 1,490 if every check gets a verdict. That is an estimate.
+A line's own work fell by only 10 to 25%, and 60% of what is left is the floor.
+
+**A machine that loses over half of its time decides a run,** if it holds a station. Its verifiers are starved with it, and cannot be moved. Spares cannot prevent that. A figure of record needs quiet machines, or several runs.

@@ -33,7 +33,7 @@ func verifierCores(work float64) float64 {
 }
 
 // stationLines is how many delay lines keep the exchanges of that much work on time.
-func stationLines(work float64) float64 { return 0.5 * work }
+func stationLines(work float64) float64 { return 0.6 * work }
 
 // Need is what a host's verifiers are expected to take at the peak.
 type Need struct {

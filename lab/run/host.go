@@ -197,9 +197,7 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 		}
 	}
 	lineShares := (h.Load || h.station != nil) && len(h.cluster.LinkCPUs()) == 0
-	// Where only verifiers would give way, their wait for a core costs a check more than the proxy's.
-	onlyVerifiers := !h.Load && len(h.ownVerifiers()) == len(h.cluster.Nodes())
-	if lineShares || len(h.cluster.ProxyPIDs()) > 0 && !onlyVerifiers {
+	if lineShares || len(h.cluster.ProxyPIDs()) > 0 {
 		if err := h.cluster.GiveWay(); err != nil {
 			return err
 		}
