@@ -85,3 +85,12 @@ A few tests of fields that are zero. Their passes, reports and records are the s
 | `BenchmarkDecide/16`, µs | 98, 95, 105 | 106, 121, 80 |
 
 The noise would hide a tenth. A verdict with a device and a doubt is longer by its list of doubts.
+
+Another engineer (a model) ran them again on quieter cores, before (the parent of b38c650b) and after (988d12e8), in turn and always in that order:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkDecide/16`, µs, with 53 allocations in both | 121, 110, 102, 107, 113, 116 | 115, 109, 107, 96, 107, 121 |
+| `BenchmarkServe`, 1,000 a second, µs of CPU | 217, 220, 214 | 225, 224, 221 |
+
+The judge costs the same. **The verifier took 2 to 4% more in all three pairs**, which was not traced.

@@ -93,7 +93,8 @@ func (r *replay) enrol(ctx context.Context, interval time.Duration) error {
 			*row = fmt.Sprintf("den-%07d,US-CO,Hall %d,%v,%v,%v,customer-%d;%s,%s\n",
 				n, n/hallServers, denver.Lat, denver.Lon, interval, (from+i)/customerServers, listLabel(from), sig.PublicKey(key))
 		})
-		if _, err := r.tenant.EnrolCSV(ctx, []byte("name,country,site,lat,lon,interval,labels,key\n"+strings.Join(rows, ""))); err != nil {
+		file := []byte("name,country,site,lat,lon,interval,labels,key\n" + strings.Join(rows, ""))
+		if _, err := client.Retry(ctx, 10*time.Minute, func(ctx context.Context) (api.Enrolment, error) { return r.tenant.EnrolCSV(ctx, file) }); err != nil {
 			return err
 		}
 		changes, err := r.ledger.Changes(ctx, r.revision.Load(), 0, "change", "fleet")
