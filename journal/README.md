@@ -261,3 +261,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [An attempt to cheat with carried answers](carried-answers-attacked.md)
 - [Splitting the ledger's three largest types](splitting-types.md)
 - [Cheaper delay lines and stations](lab-lines.md)
+- [Keys for a host's customers](customers.md)

@@ -1,6 +1,6 @@
 # A restart with a million servers
 
-> These changes did not land, so the product does not have them. See [what was kept](refused-work.md).
+> The first attempt's changes [did not land](refused-work.md). [A second](#a-second-attempt) built four of them again.
 
 Profiled and changed by one engineer, a model. In [the first run of a million](million-servers.md), states took 82 s to return at a killed coordinator. The mark is 10 s.
 
@@ -71,3 +71,51 @@ No start reads them, but a replica's snapshot has them, so with a million it cou
 
 They were left because only replicas can reach the archive, and it holds only what they pack. Days would need a new kind of object, with a hash in the catalog, that backups, restores and a change of bucket all know of.
 The other design is to delete days once the tenant's retention has passed. It is simple, but statements are promised to outlast retention.
+
+## A second attempt
+
+By another engineer, a model. **The mark of 10 s is still not shown, and no change below has a measured gain.** These did land.
+
+### The roofline
+
+From one profile of a worker with 100,000 servers and as many verdicts to read, on two shared cores. It is flat: no function has over 5% of its own.
+
+| Work | µs each | For a million, and 400,000 verdicts | Runs on |
+|---|---|---|---|
+| The replica's scans, for two copies | 13 a server | 13 s | 4 pages for each reader |
+| Decoding rows, in each of two processes | 6 a server | 12 s | Half of each one's cores |
+| Loading the progress | 4 a server | 4 s | 16 goroutines |
+| Decoding a verdict | 5 | 2 s | Every core of the worker |
+| Folding it | 19 | 7.6 s | One core before, and now every core |
+| The census | 6 a server | 6 s | Every core of the worker |
+| The timeline and the sites | about 2 a server | 2 s | One core |
+
+That is 47 s of CPU. So 10 s needs five idle cores at the least, whatever the order of the work. With the worker's 16 of 32, the stages in turn come to about 6 s. Both figures are computed, and leave out the collector, which works hardest near the worker's limit.
+
+### The changes
+
+| Change | Computed gain on 32 cores | Measured |
+|---|---|---|
+| Verdicts between two other events are folded on every core (90bd07c4) | 7 s | None on two cores, where the worker has one. It is the likely cause of 80 MiB more at the peak |
+| The worker copies the catalog while its coordinator does (bd05476d) | One copy, about 2.5 s | None on two cores. There agents waited up to 0.5 s longer |
+| A long list is saved by name (7ca8d90e) | The first attempt's 14 s of the replica's CPU to 5.6, with sorted seeks, which were not built again | No. Programs that take turns share the first one's lists |
+| The first census is answered before a store that is due (138abaa7) | One store of 100 MB | No |
+
+### Every run
+
+`regionlab fleet restart` has no agents: each verdict repeats one of 500 real checks, and goes straight to the ledger.
+
+| Run | Result |
+|---|---|
+| 100,000 servers and 100,000 verdicts behind, two shared cores, in turn | Before 8.2, 7.7 and 6.7 s. After 8.0, 7.2 and 7.2 s. Single earlier runs gave 6.9, 6.2 and 7.6 s before, and 7.7 after, two of them while profiling |
+| A million, on 32 cores whose host stole almost as much time as they used | Enrolling and checking took 347 s, where 200 were expected. The run's 390 s ended before the first restart was timed |
+| A million with `--rounds 2 --interval 3m`, on two shared cores | The eighth list outlasted its request after 7 minutes, and the lab did not repeat it. It does now |
+| 100,000 with `--rounds 1 --interval 20s` | No flag and no incident in 150,500 verdicts |
+| 100,000 with `--rounds 3 --interval 30s` | No flag, at the end or in the feed, and no incident in their statement, in 302,500 verdicts |
+
+Those counts say little of a million in the field. All 500 samples were CONFIRMED, they are drawn independently, and no agent can fall behind.
+
+What stands in the way is a quarter of an hour on 32 cores:
+
+    regionlab fleet restart --program bin/regioncheck --program OLD/regioncheck
+    regionlab fleet scale --balanced 0.75 --slow 4
