@@ -130,7 +130,7 @@ b67433b4 ran once each, with profiles, on other machines. **They were a far wors
 
 - **The lab was a limit again.** In the half herd two stations lost 57% and queued in spite of their reserves. In `three-sites` one of two load machines lost 62%.
 - The ledger refused 859,843 asks. Its replicas had four cores, and two of them lost 47 and 68%.
-- Two changes were in these runs, and both are undone, since they may have made it worse and showed no gain. Verifiers kept their priority (124e2a6f), which had halved their wait for a core on one machine; a starved station's proxy then got a third of its usual CPU.
+- Two changes were in these runs, and both are undone, since they may have made it worse and showed no gain. Verifiers kept their priority (124e2a6f), which had halved their wait for a core on one machine; one starved station's proxy then got a third of its usual CPU.
   And stations had a sixth fewer lines, so that reserves worked even where the host took 2%.
 
 ## What stands in the way
