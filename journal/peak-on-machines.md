@@ -121,3 +121,8 @@ One run of `three-sites` for 70 s had four faults at the peak, on the other set 
 Is any of a million honest servers flagged, and how soon do their states return? That takes all of a quiet machine's 32 cores for 23 minutes, and ours is running the release's checks. It needs one machine.
 
 It went unanswered, because [the run filled its disk](release-0.6.0.md#a-million-servers).
+
+## For 0.8.0: the hosts, or a regression?
+
+`three-sites` missed 88 in a million with d28a2702, and 329,677 with b67433b4 on [a worse draw of machines](lab-lines.md#the-third-question). Admission, the verifier's turns and the coordinator's use of cores changed in between.
+Only runs in turn on the same machines can tell which it was, and 32 cores do not hold this scenario at its full rate. The smallest set that has carried it has 26 machines, and five spares. 0.7.0 runs in the same turns.
