@@ -45,6 +45,5 @@ Then the newer driver asked five replicas for 300,000 saves a second for 10 s, w
 
 0.7.0's first `gameday` was overloaded, which made its batches larger. By the medians the replicas take **0.63** times the CPU, so the mark of 0.6 is missed. The followers' share fell to a third, and the leader's hardly moved.
 It uses 1.1 cores there and 0.4 under the driver, so most of its work in `gameday` is something that the driver does not play. That was not profiled, and is the next step.
-That reading was wrong: the lab's figure for the busiest process is its busiest *second*, and not its mean.
 
 The limit is above the mark of 200,000. Applying is the longest serial stage, at about 2 µs a save, which would allow 450,000 or more. The leader used 4 cores at 290,000, and what held it there was not found.

@@ -70,7 +70,7 @@ These were changed together with the chain, so they have no figures of their own
 
 ## The brake
 
-A majority is current outside each zone only if every follower is, with zones of two, two and one. BRAKE holds proposals back so that no follower is over 500 ms behind, unless that would cost more than a quarter of the rate.
+A majority is current outside each zone only if every follower is, with zones of two, two and one. The commit f3820bb1 holds proposals back so that no follower is over 500 ms behind, unless that would cost more than a quarter of the rate.
 
 | | With the brake | Without |
 |---|---|---|

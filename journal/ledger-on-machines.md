@@ -84,3 +84,7 @@ The question, written before the runs: with large writes, a chain that drops its
 ## Seventh set
 
 The questions, written before the runs: does a brake for lagging followers miss fewer than none, where followers really lag? And what do the archive, the backup and the index cost at the full rate? A ninth machine is the S3 server.
+
+## Eighth set: in turn with 0.7.0 again
+
+The question, written before the runs: are the marks for a zone's loss and return now met?

@@ -97,18 +97,19 @@ func TestCatchingUpDoesNotYieldToSavesThatWaitElsewhere(t *testing.T) {
 	require.Equal(t, spare, m[0].node.peer(m[3].name).route.order.haste)
 }
 
-// load adds an entry of that size at each step.
-func (s *sim) load(leader *machine, steps, size int) {
+const loadBytes = 16 << 10
+
+// load adds an entry of loadBytes at each step.
+func (s *sim) load(leader *machine, steps int) {
 	for range steps {
 		s.on(leader, func(n *Node) {
-			_, _ = n.Propose(entry.Command{Kind: entry.KindSave, Payload: make([]byte, size)}.Append(nil))
+			_, _ = n.Propose(entry.Command{Kind: entry.KindSave, Payload: make([]byte, loadBytes)}.Append(nil))
 		})
 		s.step()
 	}
 }
 
 func TestAStreamLeavesLittleWaitingForItsLink(t *testing.T) {
-	const size = 16 << 10
 	s, m := serving(t, 3, Config{})
 	s.run(openingTicks)
 	m[0].node.cfg.Queued = func(name string) (bytes int) {
@@ -118,20 +119,19 @@ func TestAStreamLeavesLittleWaitingForItsLink(t *testing.T) {
 		return bytes
 	}
 	s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && sent.Appends() }
-	s.load(m[0], 30, size)
-	require.LessOrEqual(t, m[0].node.cfg.Queued(m[1].name), (queuedTicks+2)*size)
+	s.load(m[0], 30)
+	require.LessOrEqual(t, m[0].node.cfg.Queued(m[1].name), (queuedTicks+2)*loadBytes)
 	s.blocked = nil
-	s.load(m[0], lagTicks, size)
+	s.load(m[0], lagTicks)
 	require.Equal(t, m[0].node.last, m[1].node.last)
 }
 
 func TestAFeederThatMustOftenWaitForItsLinkLosesNoGround(t *testing.T) {
-	const size = 16 << 10
 	s, m := chained(t)
 	m[3].node.cfg.Congested = func(string) bool { return true } // So its allowance stays small.
 	m[3].node.cfg.Queued = func(string) int { return s.now % owedTicks * mostWindow }
 	for range 3 * steadyTicks {
-		s.load(m[0], 1, size)
+		s.load(m[0], 1)
 		require.GreaterOrEqual(t, m[4].node.last.Index+lagTicks, m[0].node.last.Index)
 	}
 }
@@ -166,17 +166,16 @@ func TestAFirstFollowerThatKeepsStoppingBrieflyLeavesItsPlace(t *testing.T) {
 }
 
 func TestAFeederYieldsToSavesOnlyWhileTheyWaitForItsOwnLink(t *testing.T) {
-	const size = 16 << 10
-	for _, queued := range []int{0, 2 * size} {
+	for _, queued := range []int{0, 2 * loadBytes} {
 		s, m := chained(t)
 		s.crash(m[3])
 		s.crash(m[4])
-		s.load(m[0], 300, size)
+		s.load(m[0], 300)
 		m[1].node.cfg.Queued = func(name string) int { return map[string]int{m[2].name: queued}[name] }
 		s.starve(m[2], 0.8)
-		s.load(m[0], slowTicks, size)
+		s.load(m[0], slowTicks)
 		s.start(m[3])
-		s.load(m[0], steadyTicks, size)
+		s.load(m[0], steadyTicks)
 		require.Equal(t, queued == 0, m[3].node.last.Index+lagTicks >= m[0].node.last.Index, queued)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 )
 
@@ -176,6 +177,9 @@ func (s *sim) start(m *machine) {
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	if s.mixesRoutes { // Each run decides for itself, which also plays every change between them.
 		cfg.heavyBytes, cfg.Unfed = (s.now+len(m.disk.entries))%2, func() bool { return s.now%512 > 460 }
+		cfg.Queued = func(peer string) int { // Now and then a link takes nothing for a few steps.
+			return mostWindow * int(codec.Flag((s.now+7*int(peer[0]))%64 < 3, 1))
+		}
 	}
 	if s.watch != nil {
 		cfg.Log = s.watch(cfg.Log)
