@@ -21,6 +21,8 @@ const (
 	together = 0.6
 	// guaranteed is the child's share of the quota, however busy the parent is.
 	guaranteed = 0.1
+	// longestPause bounds the child's debt. It runs freely while its parent is paused, and must not pass for hung afterwards.
+	longestPause = 500 * time.Millisecond
 
 	tick = 4 * time.Millisecond
 	// ticksPerLook says how often the child's own children are looked for.
@@ -36,7 +38,7 @@ type allowance struct{ credit float64 }
 func (a *allowance) allows(cores float64, span, parent, child time.Duration) bool {
 	whole := cores * span.Seconds()
 	a.credit += max(together*whole-parent.Seconds(), guaranteed*whole) - child.Seconds()
-	a.credit = min(a.credit, together*cores*tick.Seconds())
+	a.credit = min(max(a.credit, -guaranteed*cores*longestPause.Seconds()), together*cores*tick.Seconds())
 	return a.credit >= 0
 }
 
@@ -113,7 +115,7 @@ func (f *family) pause(paused bool) {
 		signal = unix.SIGSTOP
 	}
 	for _, m := range f.members {
-		if m.paused != paused {
+		if paused || m.paused { // Somebody else may have continued it.
 			_ = m.process.Signal(signal)
 			m.paused = paused
 		}

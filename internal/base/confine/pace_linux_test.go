@@ -60,6 +60,17 @@ func TestAChildGetsWhatItsParentLeavesAndNeverNothing(t *testing.T) {
 	}
 }
 
+// A coordinator that is paused by itself cannot hold its worker back, and kills one that is then silent for 10 s.
+func TestAChildThatRanWhileItsParentWasPausedIsNotStoppedForLong(t *testing.T) {
+	var left allowance
+	runs := left.allows(1, time.Minute, 0, time.Minute)
+	assert.False(t, runs)
+	for stopped := time.Duration(0); !runs; stopped += tick {
+		require.Less(t, stopped, time.Second)
+		runs = left.allows(1, tick, tick, 0)
+	}
+}
+
 func TestAChildsBusyChildIsPausedAndThenLetGo(t *testing.T) {
 	child := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done & echo $!; wait")
 	output, err := child.StdoutPipe()
@@ -79,6 +90,8 @@ func TestAChildsBusyChildIsPausedAndThenLetGo(t *testing.T) {
 	var pacing sync.WaitGroup
 	pacing.Go(func() { pace(ctx, child.Process.Pid, func() float64 { return 1e-6 }) })
 	assert.Eventually(t, paused, 20*time.Second, time.Millisecond)
+	require.NoError(t, unix.Kill(busy, unix.SIGCONT))
+	assert.Eventually(t, paused, 20*time.Second, time.Millisecond, "after a shell's fg")
 	stop()
 	pacing.Wait()
 	assert.False(t, paused())
