@@ -51,6 +51,10 @@ const (
 	assuredShare = 0.25
 	// A budget is lifted once the demand has fitted in it for liftAfter.
 	liftAfter = time.Second
+	// For waryFor after that, a short queue that never empties in relapseIn brings it back.
+	waryFor, relapseIn = 10 * time.Second, 1500 * ms
+	// A budget may begin by aiming at a queue that is longer by mostSlack. That shrinks while asks are refused, so many times slower than time passes.
+	mostSlack, slackSlowness = 500 * ms, 3
 	// The service has followed a cut once it is down to this share, which is more than noise.
 	followedTo = 0.75
 	// The usual wait follows a rise so many times slower than time passes.
@@ -81,13 +85,17 @@ type Bank struct {
 	rises               int
 	// stood is how long a long queue has not been going away, and fitted how long the demand has been within the budget.
 	stood, fitted time.Duration
-	cut           cut
-	recovery      recovery
-	drain         drain
-	limited       bool
-	burst         burst
-	forecast      forecast
-	budget        float64 // asks a second, or 0 for no limit
+	// lingered is how long every wait has been over Short, since the last limit. That counts until waryUntil.
+	lingered, waryUntil time.Duration
+	slack               time.Duration // how much longer than Short the queue may be for now
+	slackFor            float64       // the capacity before that
+	cut                 cut
+	recovery            recovery
+	drain               drain
+	limited             bool
+	burst               burst
+	forecast            forecast
+	budget              float64 // asks a second, or 0 for no limit
 }
 
 // A cut is a time in which the budget is below the service, so that the wait must fall.
@@ -153,8 +161,9 @@ func (b *Bank) step(now, elapsed time.Duration) {
 	b.count(elapsed, before)
 	full := b.full()
 	if full && !b.limited {
-		b.limited, b.burst = true, burst{now + b.delay(), b.capacity}
+		b.limit(now)
 	}
+	b.tighten(elapsed)
 	b.watchStall(now, elapsed)
 	if b.watchDrain(now, elapsed); !b.drain.open() {
 		b.watchCut(now, elapsed)
@@ -162,6 +171,25 @@ func (b *Bank) step(now, elapsed time.Duration) {
 	b.budget = b.steer(now)
 	b.lift(now, elapsed, full)
 	b.foresee(now, elapsed)
+}
+
+// limit begins one. A load that fitted until its queue grew long may soon fit again, and that queue then goes with nothing refused.
+// So it is only kept from growing at first.
+func (b *Bank) limit(now time.Duration) {
+	b.limited, b.burst, b.slack = true, burst{now + b.delay(), b.capacity}, 0
+	if b.Shared && !b.Overflowing && b.all.Wait-b.floor > b.Long {
+		b.slack, b.slackFor = mostSlack, b.capacity
+	}
+}
+
+// tighten takes the slack away from a load that goes on being refused, or never would have fitted.
+func (b *Bank) tighten(elapsed time.Duration) {
+	switch {
+	case b.all.Demand > b.asks(steepRush*max(b.capacity, b.slackFor)):
+		b.slack = 0
+	case b.all.Demand > b.budget:
+		b.slack = max(b.slack-elapsed/slackSlowness, 0)
+	}
 }
 
 // lift ends a limit that is not needed.
@@ -172,9 +200,10 @@ func (b *Bank) lift(now, elapsed time.Duration, full bool) {
 	case waited < b.Short/4 && now < b.burst.until:
 		b.limited, b.capacity = false, max(b.capacity, b.burst.capacity)
 	}
-	// A load just over the capacity would take seconds to build a queue that is limited again.
-	marginal := (b.queue > b.Short/2 || now < b.drain.fullUntil) && b.all.Demand > b.asks(b.capacity)/rush
-	if b.fitted += elapsed; full || marginal || b.all.Demand > b.budget {
+	if b.limited {
+		b.waryUntil = now + waryFor
+	}
+	if b.fitted += elapsed; full || b.all.Demand > b.budget {
 		b.fitted = max(min(b.fitted-elapsed*5/4, liftAfter/2), 0) // Noise in the demand does not start it over.
 	}
 	if b.fitted >= liftAfter || !b.limited {
@@ -234,6 +263,9 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 	b.usual += min(wait-b.usual, elapsed/usualSlowness)
 	// Jitter holds work open too, and the rate lags behind a leap. So no queue counts for much more than has been waited.
 	b.queue = max(min(timeFor(b.all.Open, b.pace())-b.floor, 3*(wait-b.floor)), 0)
+	if b.lingered += elapsed; wait-b.floor < b.Short || b.limited {
+		b.lingered = 0
+	}
 	if wait-b.floor < b.Short && b.forecast.dummies == 0 {
 		b.service.watchAfresh()
 	}
@@ -267,7 +299,9 @@ func (b *Bank) full() bool {
 	// Asks that were refused during a stall have brought no work yet.
 	stalled := asked > b.asks(carried) && all.Wait-b.floor > LongestPause
 	stands := b.queue > b.Long && b.stood >= b.patience
-	return rushed && (grows || swamped) || stalled || b.fallen() || stands || b.Overflowing && b.queue > b.Short || all.Backlog > LongestBacklog
+	// A load just over the capacity would take many seconds to build a long queue again.
+	relapsed := b.lingered > relapseIn && b.steppedAt < b.waryUntil
+	return rushed && (grows || swamped) || stalled || b.fallen() || stands || relapsed || b.Overflowing && b.queue > b.Short || all.Backlog > LongestBacklog
 }
 
 // liveDemand leaves out users that have fallen silent. Their load may have moved to the others, and would then count twice.
@@ -322,7 +356,7 @@ func (b *Bank) delay() time.Duration { return b.all.Lag + b.floor + 3*b.Step }
 
 // steer returns the budget that brings the queue to Short in two feedback delays. Faster would overshoot.
 func (b *Bank) steer(now time.Duration) float64 {
-	work := b.pace() * (1 + float64(b.Short-b.queue)/float64(2*b.delay()))
+	work := b.pace() * (1 + float64(b.Short+b.slack-b.queue)/float64(2*b.delay()))
 	switch {
 	case now < b.drain.cutUntil:
 		work = min(work, (1-drainDepth)*b.pace())

@@ -7,8 +7,6 @@ const (
 	drainDepth, drainedQueues = 0.3, 1.3
 	// The next is due once that queue has stood for drainEvery, or for twice as long if the last one found it real.
 	drainEvery = time.Second
-	// The resource then counts as full for fullFor, though a load just over its capacity needs that long to queue again.
-	fullFor = 4 * time.Second
 )
 
 // A drain finds the floor under a limit.
@@ -17,7 +15,7 @@ const (
 // that a budget aims at, so any budget would hold still, however low. So now and then more is held back than such a queue
 // would hold. What is left of the wait is the floor.
 type drain struct {
-	stood, fullUntil time.Duration
+	stood time.Duration
 	// The cut lasts until cutUntil, and has shown by until. That is 0 between drains.
 	cutUntil, until time.Duration
 	least           time.Duration // wait
@@ -50,6 +48,6 @@ func (b *Bank) endDrain(now time.Duration) {
 	b.floor, b.drain = b.drain.least, drain{}
 	b.cut = cut{b.all.Wait, b.all.Wait, now, b.capacity}
 	if found {
-		b.drain = drain{stood: -drainEvery, fullUntil: now + fullFor}
+		b.drain.stood = -drainEvery
 	}
 }

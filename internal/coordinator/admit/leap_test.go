@@ -93,3 +93,13 @@ func TestAFallIsRefusedInTimeThoughAnswersComeInBursts(t *testing.T) {
 		})
 	}
 }
+
+// The dip leaves 7,400 saves too many. Most can wait for the capacity to return, and be served within the second.
+func TestADipThatPassesDoesNotCostItsWholeBacklog(t *testing.T) {
+	t.Parallel()
+	s := sim{link: 12600, distance: 24 * ms, patient: true, dips: []span{{3 * time.Second, 2 * time.Second}}, relayStalls: stolen(1, 0.3, 50*ms)}
+	large, _ := s.beside(steady(0, 10, 9900))
+	t.Log(large.refused, large.longest())
+	assert.Less(t, large.refused[LedgerBusy], 4800)
+	assert.Less(t, large.longest(), time.Second)
+}
