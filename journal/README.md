@@ -262,3 +262,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Splitting the ledger's three largest types](splitting-types.md)
 - [Cheaper delay lines and stations](lab-lines.md)
 - [Keys for a host's customers](customers.md)
+- [The backends' side of a check](backends-side.md)
