@@ -263,3 +263,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Cheaper delay lines and stations](lab-lines.md)
 - [Keys for a host's customers](customers.md)
 - [The backends' side of a check](backends-side.md)
+- [Slack for five small verifiers](verifier-slack.md)
