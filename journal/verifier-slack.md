@@ -39,7 +39,7 @@ The profile had promised 5% and 3%.
 Two probes bound a prover by the slower, so some checks lose their proof. With a hiccup of 30 ms twice a second at 22,000 a second, one exchange in sixteen lost its third probe. Browsers keep it, since their first answer is slow.
 
 **The bar on carrying is gone.** It made a verifier check what it had no time for, so one limit brought on another. A coordinator that has limited asks now only raises the verifier's threshold, from 75% to 88%.
-The verifier closes that loop in 3 ms, so nothing is left to swing. In a simulation at 18,000 a second, it then carries 41% of Ed25519's answers in place of 64%. This was not measured on a cluster.
+The verifier closes that loop in 3 ms, so nothing is left to swing. In a simulation at 18,000 a second, it then carries about 41% of Ed25519's answers in place of 64%. This was not measured on a cluster.
 
 ### Tried and dropped
 
@@ -58,7 +58,7 @@ The verifier closes that loop in 3 ms, so nothing is left to swing. In a simulat
 | Ed25519 | 13,863; 12,041; 9,350 | 39,346; 34,263; 43,815 |
 | P-256 | 3,576; 3,552; 3,088 | 49,366; 38,052; 22,222 |
 
-In the last, a whole test suite had begun on the same cores, and the verifier got 0.70 of one. The rise since 08f4fc28 is the machine's: that code gave 33,600 to 43,200 in short runs on this day.
+In the last, the verifier used only 0.70 of its core, probably because a whole test suite had begun on the same machine. The rise since 08f4fc28 is the machine's: e260b199 gave 33,600 to 43,200 in short runs on this day.
 
 **The whole of `hot-five-small`,** on the box:
 
