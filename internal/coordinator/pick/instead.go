@@ -51,7 +51,19 @@ func (p *Picker) among(
 		return nil, false
 	}
 	choices, d.load = d.choices(), load
-	return choices, d.chanceOf(choices) >= d.chanceOf(given)-asWell
+	return choices, d.confirmsAsWell(choices, given)
+}
+
+// asGood compares two sets as among does, without a search.
+func (p *Picker) asGood(choices, given []Choice, hint *geo.Point, policy api.Policy, load Load) bool {
+	d := p.drafts.Get().(*draft)
+	defer p.drafts.Put(d)
+	d.begin(hint, policy, load)
+	return d.confirmsAsWell(choices, given)
+}
+
+func (d *draft) confirmsAsWell(choices, given []Choice) bool {
+	return d.chanceOf(choices) >= d.chanceOf(given)-asWell
 }
 
 // chanceOf estimates the chance that a set confirms the draft's prover, in percentage points. It leaves out a term that is the same

@@ -152,7 +152,7 @@ func (m *Memory) usual(d *draft, c cell, hint *geo.Point, policy api.Policy, loa
 }
 
 // Avoiding is p.Avoiding for the middle of the hint's cell. Its result is reused like a set that was chosen under load, while
-// it has no suspect, or while the given set and the suspects in both stay the same.
+// the given set and the suspects in both stay the same, or else if it has no suspect and would confirm as well as the given set.
 func (m *Memory) Avoiding(p *Picker, given []Choice, hint *geo.Point, policy api.Policy, load Load, suspect func(i int) bool) []Choice {
 	if suspectsIn(given, suspect) == 0 {
 		return given
@@ -164,7 +164,8 @@ func (m *Memory) Avoiding(p *Picker, given []Choice, hint *geo.Point, policy api
 	q := p.question(c, policy)
 	q.avoiding = true
 	if known := m.lookUp(q); known.question == q && known.stillGood(load) {
-		if choices := known.recall(); suspectsIn(choices, suspect) == 0 || known.grounds == m.groundsOf(given, choices, suspect) {
+		choices := known.recall()
+		if known.grounds == m.groundsOf(given, choices, suspect) || suspectsIn(choices, suspect) == 0 && p.asGood(choices, given, hint, policy, load) {
 			return choices
 		}
 	}

@@ -165,6 +165,32 @@ func TestASuspectsStandInIsRememberedUntilTheSuspectsChange(t *testing.T) {
 	assert.Equal(t, usual, cleared)
 }
 
+// Only the verifier at the edge can anchor a prover beside it.
+func TestAStandInOutlastsItsSetOnlyIfItConfirmsAsWell(t *testing.T) {
+	centre, fleet := town()
+	fleet = append(fleet, ring(centre, 0, 90, 180, 270)...)
+	hint := geo.Destination(centre, 90, 150)
+	fleet = append(fleet, pick.Verifier{Metro: "edge", Position: hint, ErrorKm: 0.1})
+	edge, policy := len(fleet)-1, api.Policy{Waive: []api.Waiver{api.WaiveSurviveLiar}}
+	picker, memory := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1), pick.NewMemory()
+	suspect := func(i int) bool { return i < 4 }
+	avoid := func(edit func([]pick.Choice), down ...int) (picked []int, looks int) {
+		given, err := memory.Choose(picker, &hint, policy, counting(new(int), down...))
+		require.NoError(t, err)
+		edit(given)
+		picked = pick.Indexes(memory.Avoiding(picker, given, &hint, policy, counting(&looks, down...), suspect))
+		require.True(t, slices.ContainsFunc(pick.Indexes(given), suspect))
+		require.False(t, slices.ContainsFunc(picked, suspect))
+		return picked, looks
+	}
+	avoid(func([]pick.Choice) {}, edge)
+	picked, searched := avoid(func([]pick.Choice) {})
+	assert.Contains(t, picked, edge, "it is back")
+	again, recalled := avoid(slices.Reverse)
+	assert.Equal(t, picked, again)
+	assert.Less(t, 2*recalled, searched)
+}
+
 func TestAnAimIsRememberedOnceAndOnlyForTheSameReports(t *testing.T) {
 	centre := geo.Point{Lat: 40, Lon: -100}
 	fleet := ring(centre, 0, 60, 120, 180, 240, 300)
