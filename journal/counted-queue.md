@@ -92,7 +92,7 @@ The first version always tried the old capacity. Where the link had really falle
 After a fall to a third the budget returns sooner too, but the tail is worse: p99 from 6 s after the stall was over 1 s with 10 seeds of 20, against 6 before, and up to 3.4 s either way. That was not traced. That test first asserted this p99, and now asserts what is admitted.
 The main test first asked for 99% and a p99 of 300 ms, which 4 seeds of 20 missed (98.4% and 536 ms at worst). It asks for 97% and 1 s.
 
-None of this has run on real processes. The cause remains where there was no stall: a budget that is too low still holds, or creeps, behind a delay of about 60 ms. Probing for more from time to time would end that, and was not tried.
+None of this has run on real processes. The cause remains where there was no stall: a budget that is too low still holds, or creeps, behind a delay of about 60 ms. [A drain](jitter.md) has since ended that.
 
 ## BBR's pause
 

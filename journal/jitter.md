@@ -38,6 +38,35 @@ Refused in a million, over six seeds. Each middle column has only that cure. A d
 
 **The mark of 100 in a million is met for refusals, and missed for lateness on starved hosts.** In the first case none is late with no stolen time. With 10% it is 441 in a million, and with 25% 1,407, as before the cures.
 
+## Three more, from real runs
+
+| Seen | Cure | By itself |
+|---|---|---|
+| Behind a deep buffer, refusals began 2.5 s after a fall to a third. Answers came in bursts, which looked like a window that opens | The leader also believes a mean of 800 ms that is not rising | A first form, simulated with bursts: the longest wait fell from 2.0 to 1.5 s, and in a milder overload the late from 78,285 to 21,381 in a million. A dip on hosts that take 25% had 3,440 refused, for 125 |
+| On machines a new leader refused 14,680 asks, with a p99 of 481 ms | A lost coordinator's last claim counted for a second beside its heir's. Only live claims now count towards a rush | Reproduced in a test of the bank. That this was the cause on machines is a guess |
+| There, one slow second cost 52,497 refusals, and 5 to 20% for 6 s more | A limit that begins at a long queue first aims 500 ms higher. It is lifted once the load fits, however near the capacity, and returns if a short queue stands | Simulated: the slack took refusals from 48,588 to 28,806 in a million, and made 15,881 late for 11,979. The lifting took what is admitted afterwards from 97.9 to 99.6% on hosts that take 10%, and did nothing at 25% |
+
+Two runs of the ledger's driver on machines had all of this. One refused 36,914 asks after a second in which it saved 79,000 of 100,000, and none through a zone's loss and return.
+The other refused about 25,000 in two seconds whose p99 was 614 and 820 ms, besides those of a pause of 2 s. **So on machines the mark is still missed** whenever a dip brings the queue near a second.
+
+## A fall to a third
+
+1,100 checks a second on real processes, whose links fall from 1.1 to 0.37 MB/s. Two clusters shared four cores. The last column's runs were beside other heavy work.
+
+| p99 of the wait during 20 s, ms | Repeats not counted | And the drain, with a newer chain | All of the above |
+|---|---|---|---|
+| The link drops packets | 1,429 | 1,232 | 1,408, 2,276 and 1,165 |
+| It has a deep buffer | 2,504 | 3,188 | 1,568, 1,949, 1,136, 2,345 and 2,519 |
+
+The longest wait was read in four of the last column's runs: 1.3, 2.3, 2.5 and 2.9 s. No challenge expired, and the lead never moved. **The mark of 2 s is missed.**
+With real replicas in fake time, on links of 400 kB/s, the longest was 2.0 to 4.5 s, and 77 to 111% of a backlog's rate was served.
+
+By the time that a fall can be told from a longer route, 1.3 to 1.9 s of work is open. A link that slows is also spread over eight connections, which makes its answers come in bursts. Past 1.5 s clients submit again, and those saves cross the link twice.
+Setting the capacity to the service as soon as a fall is believed, and a longer mean after each gap, changed nothing beyond the noise.
+
+`lab/known/capacity-falls.sh` held in its one run, with no slow second of 50. Slow provers that rush real processes had a p99 of 97 ms, in one run.
+In fake time they never waited 2 s, but in four runs of six only about half of what fits was admitted. The guess is that dummies never make saves late enough for the leader to turn to the chain, so that a rehearsal measures two branches.
+
 ## What failed
 
 | Guess | What happened |

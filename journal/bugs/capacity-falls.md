@@ -1,6 +1,6 @@
 # A fall in the ledger's capacity ends in a collapse
 
-**Since 0.8.0** admission [counts the queue and rehearses the capacity](../counted-queue.md), and the Go test named here is an ordinary one. `lab/known/capacity-falls.sh` still showed in its one run on the replicas' chain: 8 slow seconds of 50, and an election. The rest of this page is about 0.7.0.
+**Since 0.8.0** admission [counts the queue and rehearses the capacity](../counted-queue.md), and the Go test named here is an ordinary one. `lab/known/capacity-falls.sh` held in its last run, but [some checks still wait over 2 s](../jitter.md#a-fall-to-a-third). The rest of this page is about 0.7.0.
 
 **Found by** an independent tester (a model) of overload. **[Fixed](#where-the-queue-stood) for a link that drops packets, and open for other falls.**
 
