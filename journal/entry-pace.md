@@ -47,3 +47,11 @@ Then the newer driver asked five replicas for 300,000 saves a second for 10 s, w
 It uses 1.1 cores there and 0.4 under the driver, so most of its work in `gameday` is something that the driver does not play. That was not profiled, and is the next step.
 
 The limit is above the mark of 200,000. Applying is the longest serial stage, at about 2 µs a save, which would allow 450,000 or more. The leader used 4 cores at 290,000, and what held it there was not found.
+
+## Again, with shorter entries
+
+0.7.0 and b1cf4504 played the same `gameday` in turn on a 32-core EPYC. The replicas took 548, 380 and 500 µs a check, and 339, 342 and 296. The host took 1, 22 and 28% of the first three runs, and 0, 0 and 43% of the others.
+Those with over 1% were overloaded, which makes batches larger. So the ratio is 0.68 by the medians and 0.62 between the quiet runs, and **the mark of 0.6 is still missed.** The leader still takes about 1.07 cores of 1.53.
+
+On five crowded cores the leader took 0.22 cores at 2,500 checks a second, with a flat profile, and no more with 32 threads. So its core on the large machine is still not explained. With 0.7.0 it stops growing at about 2,000 a second,
+which suggests a loop that runs as fast as it can. At 18,000 a second on virtual machines, filling the next segment with zeros is 11% of the leader and 17% of a follower.

@@ -82,4 +82,4 @@ A majority is current outside each zone only if every follower is, with zones of
 Those misses had other causes, and no follower was far enough behind at the loss for a brake to matter. So the machines do not rank the two, and the simulation does.
 If the zone is lost, the brake has refused about as many checks as the stop would have missed. If it is not, they were refused for nothing, and a slow replica has cost more than a dead one. **It was removed.**
 
-So a follower that cannot carry the load for long still stops saves, if a zone is lost meanwhile, until it has caught up.
+So a follower that falls behind still stops saves, if a zone is lost meanwhile, until it has caught up. [A later run](ledger-on-machines.md#eighth-set-in-turn-with-070-again) met that once, behind a starved feeder.

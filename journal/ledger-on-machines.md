@@ -77,14 +77,81 @@ f11909d6 and 0.7.0, each with its own client and admission, in the order of the 
 The question, written before the runs: in the fourth set a hop of the chain carried 60 to 80 MB a second while both ends were half idle. Is that TCP's window, the limit on unsent bytes,
 the size of writes, the pace of catching up, or applying? One machine has no stolen time and no tunnel, so it cannot say. The same eight machines run each guess by itself, with every replica's queues and sockets logged.
 
+Each figure is one run of e260b199 with throwaway switches, and no read-back. [The causes](lagging-followers.md) have the runs with no fault. These lost the leader's zone for 10 s at second 8, and ended at 36, so their misses are of a shorter run than `herd`'s.
+
+| With large writes, and | Most that a replica's host took | Missed in a million | Caught up, s |
+|---|---|---|---|
+| Four connections, and no pace for catching up | 52% | 181,216 | 13.4 |
+| Nothing more | 57% | 152,937 | Over 18 |
+| No pace | 62% | 178,665 | Over 18 |
+| No pace, and 16 KiB unsent | 62% | 99,606 | 16.3 |
+
+With no fault, large writes, four connections and no pace saved 163,335 a second of 170,000.
+
 ## Sixth set
 
 The question, written before the runs: with large writes, a chain that drops its slow hop and shorter entries, what is still missed through the loss of a zone, and why? The records are real ones.
+
+The same short scenario, with no read-back, in the order of the rows:
+
+| | Most that a replica's host took | Missed in a million | Longest wait, ms | Caught up, s | Why they were missed |
+|---|---|---|---|---|---|
+| As built | 46% | **0** | 942 | 12.9 | |
+| Always four connections | 22% | **0** | 622 | 4.9 | |
+| As built | 24% | 37,738 | 1,501 | 6.3 | A needed follower's write took 1 s while the zone was away |
+| Always four connections | 53% | 52,477 | 2,108 | 10.6 | A needed follower's writes took up to 0.5 s |
+| Entries not shortened | 46% | 7,395 | 640 | 9.7 | Refusals |
+
+Asked for 170,000 with no fault, it saved 167,421 as built, 166,024 with entries not shortened, and 169,227 with four connections. Hosts took up to 73, 46 and 36%.
 
 ## Seventh set
 
 The questions, written before the runs: does a brake for lagging followers miss fewer than none, where followers really lag? And what do the archive, the backup and the index cost at the full rate? A ninth machine is the S3 server.
 
+A first start was stopped after 45 s, since its build lacked the switches. Then the short scenario, in turn:
+
+| | Most that a replica's host took | Missed in a million | Longest wait, ms | Caught up, s | Why they were missed |
+|---|---|---|---|---|---|
+| No brake | 53% | 23 | 1,062 | 10.9 | |
+| Brake | 46% | 4,242 | 686 | Over 18 | The new leader's admission took the failover for a rush |
+| No brake | 53% | 29,794 | 875 | Over 18 | Catching up gave way to a starved follower, which stayed the limit |
+| Brake | 69% | 75,172 | 1,000 | 17.2 | A starved follower stayed first in the chain |
+| No brake | 53% | **0** | 633 | 13.6 | |
+| Brake | 29% | **0** | 530 | 16.9 | |
+
+All three causes were then worked on. The whole of `herd` with **the archive, the backup and the index**, on SeaweedFS, came between and after those runs. Only the last was read back.
+
+| Window | Most that a replica's host took | Missed in a million | Longest wait, ms | Caught up, s | Packs made, archived, indexed | Replicas' µs before the fault |
+|---|---|---|---|---|---|---|
+| 128 MiB | 45% | **0** | 743 | Over 30 | 103, 18, 0 | 85 |
+| 256 MiB | 25% | **0** | 570 | 14.7 | 34, 8, 0 | 65 |
+| 128 MiB | 56% | 2,206 | 978 | Over 30 | 103, 18, 0 | 85 |
+
+- The backup stayed a second behind. With it the leader sends 1,450 bytes a save, which is more than 1 Gbit/s. No miss was traced to that, so it was not moved to a follower, where each piece would need the leader's fence.
+- Packing takes about a core at each replica. A starved one that packs while it catches up gains little.
+- **The archive took about 13 MB a second of the 50 that were packed, and the index none.** The rest waits on the replicas' disks. Whether the uploader or the S3 server was the limit was not traced.
+
 ## Eighth set: in turn with 0.7.0 again
 
 The question, written before the runs: are the marks for a zone's loss and return now met?
+
+The whole of `herd`, with every verdict read back. The new code played real records, and 0.7.0 random ones of the same size, since its driver cannot play real ones at this rate.
+The first new run is d984894b, and the others 416194cc, whose admission refuses less after a slow second. A fourth was begun and given up, to free the machines.
+
+| 100,000 a second | Most that a replica's host took | Missed in a million | Before the fault | While away | After | Longest wait, ms | Caught up, s | Bytes | Replicas' µs |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.7.0 | 45% | 199,969 | 370,075 | 409,794 | 97,638 | 2,610 | Over 30 | 1,526 | 108 |
+| New | 47% | **36,307** | 135,966 | 44,146 | 0 | 1,211 | 17.0 | 706 | 82 |
+| 0.7.0 | 39% | 341,330 | 186,735 | 158,917 | 575,375 | 1,410 | Over 30 | 1,631 | 95 |
+| New | 52% | **5,856** | 28,463 | 0 | 0 | 1,107 | 8.6 | 743 | 77 |
+| 0.7.0 | 45% | 371,512 | 144,801 | 275,195 | 610,793 | 3,132 | Over 30 | 1,600 | 93 |
+| New | 64% | **47,108** | 6,803 | 219,689 | 1,898 | 2,551 | Over 30 | 718 | 70 |
+
+**The mark of 100 is missed,** by a ninth as many checks as 0.7.0 at the medians. Catching up met its 25 s in two runs of three.
+
+1. **A starved leader.** The first two runs missed checks before the fault, while the leader's host took about half of its machine. One slow second brings refusals, though few checks wait a second. The first run's leader gave way only after 7 s.
+2. **A starved feeder at the end of the chain.** In the third, a replica at 64% kept up itself, but passed on a quarter of the load for 7 s. Its follower was 502,000 saves behind at the loss, and saves stopped for 2.3 s.
+   The leader takes a follower from a feeder only if that feeder's pings queue, or it is behind too. That follower then took 180 MB a second from another, so a brake would have been the wrong cure.
+3. **A zone away leaves no spare.** Any stall of a second in one of the three machines is then a second of misses.
+
+The four clusters of these sets took about 44 core-hours.
