@@ -119,7 +119,7 @@ A first start was stopped after 45 s, since its build lacked the switches. Then 
 | No brake | 53% | **0** | 633 | 13.6 | |
 | Brake | 29% | **0** | 530 | 16.9 | |
 
-All three causes were then worked on. The whole of `herd` with **the archive, the backup and the index**, on SeaweedFS, came between and after those runs. Only the last was read back.
+All three causes were then worked on. The whole of `herd` with **the archive, the backup and the index**, on SeaweedFS, came between and after those runs. Only the last was read back, and 0.7.0 did not play it.
 
 | Window | Most that a replica's host took | Missed in a million | Longest wait, ms | Caught up, s | Packs made, archived, indexed | Replicas' µs before the fault |
 |---|---|---|---|---|---|---|
@@ -149,9 +149,9 @@ The first new run is d984894b, and the others 416194cc, whose admission refuses 
 
 **The mark of 100 is missed,** by a ninth as many checks as 0.7.0 at the medians. Catching up met its 25 s in two runs of three.
 
-1. **A starved leader.** The first two runs missed checks before the fault, while the leader's host took about half of its machine. One slow second brings refusals, though few checks wait a second. The first run's leader gave way only after 7 s.
+1. **A starved leader.** The first two runs missed checks before the fault, while the leader's host took about half of its machine. One slow second brings refusals, though few checks wait a second. The driver prefers that leader until just before the fault, which holds the lead there.
 2. **A starved feeder at the end of the chain.** In the third, a replica at 64% kept up itself, but passed on a quarter of the load for 7 s. Its follower was 502,000 saves behind at the loss, and saves stopped for 2.3 s.
    The leader takes a follower from a feeder only if that feeder's pings queue, or it is behind too. That follower then took 180 MB a second from another, so a brake would have been the wrong cure.
 3. **A zone away leaves no spare.** Any stall of a second in one of the three machines is then a second of misses.
 
-The four clusters of these sets took about 44 core-hours.
+The four clusters of these sets took about 41 core-hours.
