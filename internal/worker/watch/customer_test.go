@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -207,4 +209,45 @@ func TestACustomersStatementCitesOnlyWhatItsKeyCanRead(t *testing.T) {
 	sum := &total{held: true, histories: map[string]*history{"A": {parts: []*part{{of: labelled}}}}}
 	assert.True(t, sum.mayCite("A", 20))
 	assert.False(t, sum.mayCite("A", 21))
+}
+
+func TestASearchForALabelsServersKeepsItsProgress(t *testing.T) {
+	r := newRig(t)
+	r.enrol("early", "late")
+	lend := func(name string) {
+		require.NoError(t, r.relabel(name, 0, "acme"))
+		require.NoError(t, r.relabel(name, 1))
+		r.fail(time.Second)
+	}
+	lend("early")
+	for edit := range 8 {
+		_, err := r.tenant.Enrol(t.Context(), listOf(100, float64(edit)/100))
+		require.NoError(t, err)
+		r.fail(time.Second)
+	}
+	lend("late")
+
+	s, store := r.coordinator(), &hurried{Store: r.store}
+	s.Catalog = catalog.New(store)
+	search := func(rows int) ([]string, error) {
+		store.rowsLeft = math.MaxInt
+		_, err := s.Catalog.Sync(t.Context())
+		require.NoError(t, err)
+		store.rowsLeft = rows
+		names, _, err := s.Labelled(t.Context(), cobalt, "acme", 0)
+		return slices.Sorted(slices.Values(names)), err
+	}
+	for range 2 {
+		_, err := search(300)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+	for _, rows := range []int{300, 10} { // The second is the export's next page.
+		names, err := search(rows)
+		require.NoError(t, err)
+		assert.Equal(t, []string{"early", "late"}, names)
+	}
+
+	r.store.Recover()
+	_, err := search(10)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "what it had found may have been lost")
 }

@@ -64,6 +64,7 @@ type Service struct {
 	followers sync.Map // tenant to *follower
 	searches  sync.Map // labelSearch to the id of the day at which it was cut short
 	barren    sync.Map // versionSearch to the []idRange that it had ruled out when it was cut short
+	tenures   sync.Map // tenureSearch to the *pastTenures that it has found lately
 	serving   *serving.Service
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
