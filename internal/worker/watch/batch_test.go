@@ -1,6 +1,9 @@
 package watch
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
 )
 
 func TestVerdictsThatAreFoldedTogetherKeepTheirPlaceAmongEditsAndDays(t *testing.T) {
@@ -64,4 +68,41 @@ func TestABatchThatFailsLosesNoVerdict(t *testing.T) {
 	}))
 	assert.Equal(t, "confirmed", r.state("a"))
 	assert.Equal(t, 1, r.stated("", fromMs).Servers[0].Checks)
+}
+
+func TestAFoldOfManyVerdictsEqualsOneOfEachInTurn(t *testing.T) {
+	folded := func(s *Service) (all map[string]string) {
+		require.NoError(t, s.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
+			all = map[string]string{"": fmt.Sprint(f.Seq, f.LatestMs, f.SettledMs)}
+			for stamp, record := range f.Memories.Records() {
+				all["memory "+stamp] = string(record)
+			}
+			for version, record := range f.Today.Accounts.Records() {
+				all["account "+version] = string(record)
+			}
+			for _, use := range f.Today.Borders {
+				all[fmt.Sprint(use)] = ""
+			}
+			return nil
+		}))
+		return all
+	}
+	for seed := range uint64(4) {
+		r, rng := newRig(t), rand.New(rand.NewPCG(seed, 3))
+		names := strings.Fields("a b c d e f g h")
+		r.enrol(names...)
+		for range 5 {
+			for range 60 {
+				if r.fail(time.Duration(rng.IntN(500)) * time.Millisecond); rng.IntN(5) == 0 {
+					r.stir(rng)
+				} else if rng.IntN(40) == 0 {
+					r.drawUpTo(denver.Region, 41+rng.Float64()*4)
+				} else {
+					r.check(names[rng.IntN(len(names))], []attempt{honest, honest, honest, internet, internet, distant, casper}[rng.IntN(7)])
+				}
+				folded(r.Service)
+			}
+			require.Equal(t, folded(r.Service), folded(r.coordinator()), "seed %d", seed)
+		}
+	}
 }
