@@ -17,7 +17,11 @@ func (s *Service) getMetrics(w http.ResponseWriter, r *web.Request) error {
 	if err := r.NeedTenant(); err != nil {
 		return err
 	}
-	label, err := r.Label(r.URL.Query())
+	query, err := r.Query("label")
+	if err != nil {
+		return err
+	}
+	label, err := r.Label(query)
 	if err != nil {
 		return err
 	}

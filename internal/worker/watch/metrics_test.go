@@ -54,3 +54,12 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 		"RegioncheckOutage":                {Scrape: scrape(), After: 10 * time.Minute},
 	})
 }
+
+func TestAMistypedLabelDoesNotScrapeAllServers(t *testing.T) {
+	r := newRig(t)
+	r.enrol("theirs")
+	var metrics []byte
+	require.NoError(t, r.tenant.Do(t.Context(), http.MethodGet, "/v1/fleet/metrics?label=acme", nil, &metrics))
+	require.NotContains(t, string(metrics), denver.Site)
+	refusedWith(t, api.CodeBadRequest, r.tenant.Do(t.Context(), http.MethodGet, "/v1/fleet/metrics?labels=acme", nil, &metrics))
+}
