@@ -16,8 +16,8 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-// carried returns whether the passes allow carried answers, and a submission from Denver in which every report has them.
-func (r *rig) carried(context string, relayed bool) (allowed bool, _ *api.Submission) {
+// carried returns one of a challenge's passes, and a submission from Denver in which every report has them.
+func (r *rig) carried(context string, relayed bool) (wire.Pass, *api.Submission) {
 	r.t.Helper()
 	holder := recordtest.NewHolder(r.t, false)
 	r.wait(time.Second)
@@ -36,15 +36,15 @@ func (r *rig) carried(context string, relayed bool) (allowed bool, _ *api.Submis
 	for i := range r.colorado.Verifiers {
 		submission.Reports = append(submission.Reports, r.colorado.Sign(i, &terms, holder.Carrying(terms.ID, r.colorado.Report(i, recordtest.Denver))))
 	}
-	return pass.Carry, submission
+	return pass, submission
 }
 
 func TestCarryingBeginsWithClusterVersion4(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := catalogtest.NewAt(version.V3)
 		r := newRigOn(t, store)
-		allowed, early := r.carried("", false)
-		assert.False(t, allowed)
+		pass, early := r.carried("", false)
+		assert.False(t, pass.Carry)
 		forged := r.submit(early) // Retry-later would have the tenant's client give up on every coordinator in turn.
 		assert.Equal(t, []any{api.Inconclusive, api.CurrentRule}, []any{forged.Outcome, forged.Rule})
 		assert.Equal(t, api.DiscardBadSignature, forged.Evidence.Measurements[0].Reason)
@@ -53,8 +53,8 @@ func TestCarryingBeginsWithClusterVersion4(t *testing.T) {
 		store.Finish()
 		require.Equal(t, version.V3, r.Catalog.Snapshot().Version())
 		assert.Equal(t, api.Confirmed, r.submit(elsewhere).Outcome, "another coordinator may have heard of the version first")
-		allowed, honest := r.carried("", false)
-		assert.True(t, allowed)
+		pass, honest := r.carried("", false)
+		assert.True(t, pass.Carry)
 		verdict := r.submit(honest)
 		assert.Equal(t, []any{api.Confirmed, api.CarriedRule}, []any{verdict.Outcome, verdict.Rule})
 		assert.Equal(t, api.CurrentRule, r.submit(r.measure()).Rule)
@@ -75,8 +75,8 @@ func TestARelayGetsNothingFromCarriedAnswers(t *testing.T) {
 func TestAWatchedServersCarriedReportHasABadSignature(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		allowed, submission := r.carried(api.ServerContext+"db-1", true)
-		assert.False(t, allowed)
+		pass, submission := r.carried(api.ServerContext+"db-1", true)
+		assert.False(t, pass.Carry)
 		assert.Equal(t, api.DiscardBadSignature, r.submit(submission).Evidence.Measurements[0].Reason)
 	})
 }
@@ -92,4 +92,16 @@ func TestAShortageOutlastsTheLimitThatItMayHaveLifted(t *testing.T) {
 	assert.True(t, after(shortageStep, true))
 	assert.True(t, after(shortageHold/2, false))
 	assert.False(t, after(shortageHold/2, false))
+}
+
+func TestPassesAskForSparingOnlyDuringAShortage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.shortage.until = time.Now().Add(shortageHold)
+		during, _ := r.carried("", false)
+		assert.True(t, during.Carry && during.Sparingly)
+		r.wait(shortageHold)
+		after, _ := r.carried("", false)
+		assert.True(t, after.Carry && !after.Sparingly)
+	})
 }
