@@ -264,3 +264,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Keys for a host's customers](customers.md)
 - [The backends' side of a check](backends-side.md)
 - [Slack for five small verifiers](verifier-slack.md)
+- [A second reading of a check's quicker path](check-path-second-reading.md)

@@ -123,3 +123,15 @@ It found [a crash](bugs/archive-gives-no-size.md), now fixed, and [a cost on ver
 "Early pieces do not go on from an earlier epoch's" is removed from `lab/planted`, which is **weaker**. `TestTheBackupKeepsUpThroughRestartsInARow` is unchanged, and passed 60 times of 60, but it caught that bug in only 19 of 60.
 Only 38 runs of 90 leave a linked piece, for a reason that was not traced. Repeating the scenario until one did took over 40 s in 14 runs of 60. So the links in `shipping/early.go` have no test that always fails without them.
 Nobody else has read this change.
+
+## A check's quicker path
+
+[A second reader](check-path-second-reading.md) (a model) judged the tests that changed from e260b199 to 83ecd707 in `pki`, `protocol`, `geo`, `verifier`, `confine` and `coordinator`, apart from `admit`.
+
+| Check | Change | Verdict |
+|---|---|---|
+| Three checks of `Batch.All` | They call `CheckGroups` with one group | As strict. A new test has several groups, and the planted bugs of signatures and carrying are all caught |
+| `TestEverFewerChecksMayCarryWhileThereIsNoRoom` | It went with its mechanism | Its successor is as strict about the timer. Neither showed that the result reaches a pass, which `TestPassesAskForSparingOnlyDuringAShortage` now does |
+| Five tests of spent passes | They read the new structure | As strict. One also requires an empty index |
+| `TestAVerifierCarriesOnlyWhatKeepsItFromFallingBehind`, `TestItWritesTheLibrarysBytes`, `FuzzDecode`, `TestAStallVoidsAReportUnless...` | More cases or fields | Stricter |
+| `TestAFrozenChildDiesWithItsParent` | It calls `RunBehind` | As strict. No test requires that an upload's parser is tied too |
