@@ -17,6 +17,7 @@ Admission's own reading had the same hole: it swung between 31 and 400 ms under 
 | Most that reads took in a second, kB, in two runs | 708 and 867 | 204 and 294 |
 
 Four of the 14 had only this fix. Ten were on 0e3b5835, beside other tests on the same cores, and their worst seconds had 63 to 94% of the median.
+Four more passed on 83ecd707, one at a time beside the whole of CI, with 59 to 85%.
 Four drills at once overloaded those cores, and all failed before the fix. That was not repeated.
 
 **The wrong guess** was that the leader changed between [the chain](../chain.md) and branches. It does, after 2, 4 and 8 s, and each trial adds 200 to 500 ms to the queue. But the seconds with under half of the verdicts had no trial in them.
