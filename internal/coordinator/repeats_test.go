@@ -162,3 +162,19 @@ func TestMalformedSubmissionsAreChargedToTheirAddress(t *testing.T) {
 		require.Equal(t, api.CodeSubjectLimit, codeOf(answers[repeatRate()].Err))
 	})
 }
+
+func TestRepeatsHideNoChallengeThatIsStillOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission := r.measure()
+		r.measure()
+		for range 3 {
+			r.submit(submission)
+			clear(r.submitted.answered[:]) // as at another coordinator
+		}
+		require.EqualValues(t, 3, r.ledger.proposals.Load())
+		r.wait(100 * time.Millisecond)
+		r.measure()
+		require.EqualValues(t, 1, r.ledger.claim.Load().Out)
+	})
+}

@@ -231,6 +231,7 @@ type fakeLedger struct {
 	diskErr   error
 	// revokedRev is the catalog's revision at the last revocation.
 	revokedRev atomic.Uint64
+	claim      atomic.Pointer[credit.Claim] // the last
 }
 
 func (l *fakeLedger) Now() ledger.Instant {
@@ -256,8 +257,9 @@ func (l *fakeLedger) save(proposals []ledger.Proposal) []ledger.Result {
 			results[i].Err = ledger.ErrStale
 			continue
 		}
-		saved, _ := l.saved.LoadOrStore(p.ID, ledger.Saved{ID: p.ID, Tenant: p.Tenant, Seq: l.seq.Add(1), TimeMs: l.Now().Ms, Body: p.Body})
+		saved, repeat := l.saved.LoadOrStore(p.ID, ledger.Saved{ID: p.ID, Tenant: p.Tenant, Seq: l.seq.Add(1), TimeMs: l.Now().Ms, Body: p.Body})
 		results[i].Saved = saved.(ledger.Saved)
+		results[i].Saved.First = !repeat
 	}
 	return results
 }
@@ -285,7 +287,7 @@ func (l *fakeLedger) Hindered() bool { return l.slowDisk }
 
 func (l *fakeLedger) MarksDisk() (bool, error) { return l.slowDisk, l.diskErr }
 
-func (*fakeLedger) Claim(credit.Claim) {}
+func (l *fakeLedger) Claim(c credit.Claim) { l.claim.Store(&c) }
 
 func (*fakeLedger) Grant() (credit.Grant, bool) { return credit.Grant{}, false }
 

@@ -302,6 +302,8 @@ func (c *Coordinator) save(batch []*pending, then func()) {
 		for i, p := range batch {
 			if results[i].Saved.First {
 				c.doubt(p.Record)
+			} else if terms := &p.Record.Challenge; results[i].Err == nil {
+				c.admission.Resubmitted(accountOf(&terms.Terms), time.Duration(c.Ledger.Now().Ms-terms.IssuedMs)*time.Millisecond)
 			}
 			c.submitted.end(p, results[i])
 			c.count(p)

@@ -386,7 +386,7 @@ func (b *Bank) grant(claim Claim) Grant {
 		if f := &b.forecast; f.ahead && f.ceiling > 0 {
 			assured = f.ceiling
 		}
-		g.Budget, g.Prompt = Level(budget, demands), Level(b.budget, demands)
+		g.Budget, g.Prompt = Level(budget, demands), Level(stricter(b.budget, b.leftOver()), demands)
 		g.Assured = max(Level(assuredShare*assured, demands), LeastBudget)
 	}
 	return g

@@ -16,6 +16,8 @@ const (
 	mostShare = 0.99
 	// What was admitted beyond it is made up for in about repayIn.
 	repayIn = time.Second
+	// Prompt tenants yield to a forecast's work from a queue of yieldAt, and get next to nothing from one of shutAt.
+	yieldAt, shutAt = 200 * ms, 400 * ms
 	// However few challenges have come back, some of the next may.
 	mostAbandoning = 0.9
 )
@@ -115,4 +117,13 @@ func (b *Bank) foreseen() float64 {
 		return budget
 	}
 	return 0
+}
+
+// leftOver returns the asks a second that prompt tenants may have beside a forecast, or 0 for any number. The resource may be
+// promised in full for as long as slow provers take. Nothing would then work off a queue, so it is kept from forming.
+func (b *Bank) leftOver() float64 {
+	if b.queue <= yieldAt || b.foreseen() == 0 {
+		return 0
+	}
+	return max(b.asks(b.pace())*float64(shutAt-b.queue)/float64(shutAt-yieldAt), LeastBudget/(1+b.queue.Seconds()))
 }

@@ -124,11 +124,18 @@ func (c *Controller) Submitted(tenant string, lag time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
-	c.out.submitted(now, tenant, lag)
+	c.out.submitted(now, tenant, lag, 1)
 	c.own[0].update(now, c.lags.felt())       // The leader must hear of these saves, even if nobody asks here.
 	if !c.own[0].held() && !c.own[1].held() { // Checks that a pause or a queue has held up would slow its draining.
 		c.lags.note(lag)
 	}
+}
+
+// Resubmitted takes a submission back whose challenge, of that age, already had a verdict. It would hide one that is still out.
+func (c *Controller) Resubmitted(tenant string, age time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.out.submitted(c.now(), tenant, age, -1)
 }
 
 // readsPerAsk is how many asks can be read and refused for the cost of one that is admitted.

@@ -123,12 +123,13 @@ func (o *outstanding) issued(now time.Duration, tenant string) {
 	o.out++
 }
 
-func (o *outstanding) submitted(now time.Duration, tenant string, age time.Duration) {
+// submitted counts a submission, or with a count of -1 takes one back.
+func (o *outstanding) submitted(now time.Duration, tenant string, age time.Duration, count int) {
 	o.advance(now)
 	if second := int64(max(now-max(age, 0), 0) / time.Second); o.second-second < lifeSeconds {
 		t := o.tab(tenant)
 		c := &t.cohorts[second%lifeSeconds]
-		c.submitted, c.lately, t.submitted = c.submitted+1, c.lately+1, t.submitted+1
-		o.out--
+		c.submitted, c.lately, t.submitted = c.submitted+count, max(c.lately+count, 0), t.submitted+count
+		o.out -= count
 	}
 }

@@ -165,3 +165,16 @@ func TestAHedgedAsksLoserReleasesItsSaveWithinTwoSeconds(t *testing.T) {
 	*now += time.Second
 	assert.Zero(t, reserved())
 }
+
+// The ledger is promised to slow provers for as long as they take, and the other tenant must wait for its share.
+func TestAPromptRushDoesNotQueueOnTopOfSlowProvers(t *testing.T) {
+	t.Parallel()
+	slow := &flow{tenant: "eastline", rate: steady(0, 50, 5000), hold: 10 * time.Second}
+	prompt := &flow{tenant: "northline", rate: steady(20, 50, 5000)}
+	s := sim{link: 2000, seconds: 50, distance: 24 * ms, flows: []*flow{slow, prompt}}
+	s.run()
+	t.Log(slow.longest(), prompt.longest(), prompt.verdicts[:50], slow.verdicts[:50])
+	assert.Less(t, max(slow.longest(), prompt.longest()), 2*time.Second)
+	assert.Greater(t, sum(prompt.verdicts, 40, 50)/10, 0.35*s.link)
+	assert.Greater(t, (sum(slow.verdicts, 20, 50)+sum(prompt.verdicts, 20, 50))/30, 0.9*s.link)
+}

@@ -610,6 +610,9 @@ func (s *sim) send(c *site, k save) {
 			k.verdicts[second]++
 			k.delays[second] = append(k.delays[second], s.now-k.submitted)
 		}
+		if k.saved {
+			c.Resubmitted(k.tenant, s.now-k.asked)
+		}
 		k.saved = true
 	}
 	s.carry(c, cost, answer, func() { c.unsent = slices.Insert(c.unsent, 0, k) })
