@@ -309,3 +309,24 @@ func TestALongListDoesNotDelayTheReturnAfterARestart(t *testing.T) {
 		require.Less(t, time.Since(began), 3*time.Second)
 	})
 }
+
+func TestEarlyPiecesGoOnFromThoseOfEarlierRestarts(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Hour // So no wait for the archive ends, and no base takes the early pieces' place.
+		for restart := range 3 {
+			s.restartWith(s.archive)
+			s.save(forgotten)
+			time.Sleep(mostLost)
+			remove(t, s.Client(), forgotten)
+			time.Sleep(mostLost)
+			last := s.save("ann")
+			time.Sleep(mostLost)
+			packed, err := store.ReadSnapshot(s.Nodes[0].Disk, ledgertest.Dir)
+			require.NoError(t, err)
+			require.Greater(t, packed.Verdicts, uint64(2*restart), "the next epoch cannot ship that verdict again")
+			require.Equal(t, last.Seq, s.backedUp(), "after restart %d", restart)
+		}
+	})
+}
