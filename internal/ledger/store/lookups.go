@@ -83,6 +83,9 @@ func (l *Lookups) findID(id wire.ChallengeID) (at filing, found bool, err error)
 		}
 		return nil
 	}
+	if l.ids.it == nil {
+		l.runs.close() // It must be no older than what finds the id.
+	}
 	if index != 0 {
 		err = l.ids.scan(s.index, idsKey(nil, slot, index, ""), idsKey(nil, slot, index+1, ""), search)
 	}

@@ -24,3 +24,16 @@ func TestLookupsFindAVerdictThatIsNewerThanTheirIterators(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupsFindEachVerdictAsSoonAsItIsApplied(t *testing.T) {
+	f := newFixture(t)
+	lookups := f.Lookups()
+	defer lookups.Close()
+	for n := range uint64(4) {
+		p := proposal(1000, n, "ann")
+		f.commit(saves(1000, p))
+		_, found, err := lookups.FindInLog(p.ID)
+		require.NoError(t, err)
+		require.True(t, found, n)
+	}
+}
