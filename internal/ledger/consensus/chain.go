@@ -76,6 +76,7 @@ func (n *Node) heavy() bool { return n.ticks < n.chain.heavyUntil }
 func (n *Node) noteLateness(followers []follower) {
 	c, needed := &n.chain, n.membership.Quorum()-1
 	if needed == 0 || len(followers) < needed {
+		c.late = 0
 		return
 	}
 	c.wait = lateTicks + 1 + int(followers[needed-1].distance/TickEvery)

@@ -179,3 +179,10 @@ func TestAFeederYieldsToSavesOnlyWhileTheyWaitForItsOwnLink(t *testing.T) {
 		require.Equal(t, queued == 0, m[3].node.last.Index+lagTicks >= m[0].node.last.Index, queued)
 	}
 }
+
+func TestALeaderThatIsLeftAloneIsNoLongerLate(t *testing.T) {
+	s, m := serving(t, 1, Config{})
+	m[0].node.chain.late = fullTicks // as when its last follower was removed for being slow
+	s.run(2)
+	require.False(t, m[0].node.Late())
+}

@@ -115,6 +115,18 @@ func (m *Message) Encode(active version.Cluster) ([]byte, error) {
 	return b, nil
 }
 
+// expand decodes the entries' data in place. All of them share one limit, since a few bytes can stand for many.
+func expand(entries []*raftpb.Entry) (err error) {
+	room := squeeze.MostBytes
+	for _, e := range entries {
+		if e.Data, err = squeeze.Decode(e.GetData(), room); err != nil {
+			return err
+		}
+		room -= len(e.GetData())
+	}
+	return nil
+}
+
 var squeezeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Append appends the message's encoding, which leaves out To.
@@ -188,13 +200,7 @@ func Decode(b []byte) (Message, error) {
 		m.view, m.generations = entry.ReadView(&r), entry.ReadGenerations(&r)
 	}
 	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
-	for _, e := range m.raft.GetEntries() {
-		if first >= squeezed {
-			var err error
-			e.Data, err = squeeze.Decode(e.GetData())
-			r.Require(err == nil)
-		}
-	}
+	r.Require(first < squeezed || expand(m.raft.GetEntries()) == nil)
 	if m.kind == kindAsk || m.kind == kindAnswer {
 		m.standing.follows = m.kind == kindAnswer && m.raft.GetReject()
 		m.standing.durableSum = m.raft.GetCommit()

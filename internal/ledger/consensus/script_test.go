@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/squeeze"
 )
 
 // serving returns a cluster at work, with its leader first.
@@ -258,6 +261,20 @@ func TestSlowDisksStillElectAndKeepALeader(t *testing.T) {
 	}
 	require.Len(t, s.leaders, leaders)
 	require.NoError(t, s.violation)
+}
+
+func TestAShortAppendCannotStandForAnyNumberOfBytes(t *testing.T) {
+	const part, kept, recalled = 1 << 10, 1, 2
+	data := binary.AppendUvarint(binary.AppendUvarint(nil, squeeze.MostBytes/2), part<<2+kept)
+	data = slices.Concat(data, make([]byte, part), bytes.Repeat([]byte{recalled}, squeeze.MostBytes/2/part-1))
+	for entries, fits := range map[int]bool{2: true, 3: false} {
+		m := Message{kind: kindRaft, raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: slices.Repeat([]*raftpb.Entry{{Data: data}}, entries)}}
+		encoded, err := m.Append(nil)
+		require.NoError(t, err)
+		encoded[0] |= squeezed
+		_, err = Decode(encoded)
+		require.Equal(t, fits, err == nil, entries)
+	}
 }
 
 func FuzzDecode(f *testing.F) {

@@ -28,8 +28,8 @@ const (
 	stepBits = 2
 )
 
-// mostBytes is more than any entry holds.
-const mostBytes = 64 << 20
+// MostBytes is more than the entries of any message hold.
+const MostBytes = 64 << 20
 
 type span = challenge.Span
 
@@ -131,11 +131,11 @@ func (e *encoder) plainUpTo(end int) {
 	}
 }
 
-// Decode reads what Append wrote. The result shares no memory with b.
-func Decode(b []byte) ([]byte, error) {
+// Decode reads what Append wrote, unless that is over so many bytes. The result shares no memory with b.
+func Decode(b []byte, most int) ([]byte, error) {
 	r := codec.NewReader(b)
 	size := r.Uvarint()
-	if size > mostBytes {
+	if size > uint64(most) {
 		return nil, codec.ErrMalformed
 	}
 	data := make([]byte, 0, size)

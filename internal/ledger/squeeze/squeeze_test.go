@@ -61,12 +61,12 @@ func FuzzSqueeze(f *testing.F) {
 		f.Add(squeeze.Append(nil, seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = squeeze.Decode(data)
+		_, _ = squeeze.Decode(data, squeeze.MostBytes)
 		encoded := squeeze.Append(nil, data)
-		decoded, err := squeeze.Decode(encoded)
+		decoded, err := squeeze.Decode(encoded, squeeze.MostBytes)
 		require.NoError(t, err)
 		require.Equal(t, string(data), string(decoded))
-		_, err = squeeze.Decode(encoded[:len(encoded)-1])
+		_, err = squeeze.Decode(encoded[:len(encoded)-1], squeeze.MostBytes)
 		require.Error(t, err)
 	})
 }
@@ -81,7 +81,7 @@ func BenchmarkSqueeze(b *testing.B) {
 	encoded := squeeze.Append(nil, data)
 	for name, do := range map[string]func(){
 		"encode": func() { encoded = squeeze.Append(encoded[:0], data) },
-		"decode": func() { _, _ = squeeze.Decode(encoded) },
+		"decode": func() { _, _ = squeeze.Decode(encoded, squeeze.MostBytes) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
