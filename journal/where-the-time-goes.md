@@ -117,3 +117,8 @@ Where does the time go after turns, the chain, the new admission, carrying and c
    The difference is not traced. In the whole lab each hop of the chain passes a proxy, real records are larger, a fifth had carried answers, and there are 18 coordinators.
 2. **The lab** still uses more cores than the product, and one starved load machine alone misses far more than 100 in a million.
 3. **Coordinators** take 50 cores at 61,000 a second, where the target allows about 30 at 100,000. Eighteen of them are too many: a full one costs 259 µs a check.
+
+## The third question
+
+Does the whole herd hold, through its zone's loss and return, now that the lab is cheaper, no proxy stands before a replica and admission rides out jitter? [Half of it](lab-lines.md#the-second-question) found coordinators full at 8,000 a second each.
+Only the whole run has the leap, the ledger and the busiest verifiers at their real size. It has 21 coordinators, so that 14 are left in the cut, on 61 machines with seven spares.
