@@ -14,7 +14,7 @@ It found no false CONFIRMED, untrue figure, short round trip or second exchange 
 
 | What | How |
 |---|---|
-| One sum for a batch's answers, shared signatures, and a second decision | 2,000 mixed cases with bad answers, flipped bits and swapped reports, each against its saved record alone. It is now `TestACaseInABatchGetsWhatItsSavedRecordGetsAlone`. Earlier tests already have points of small order and odd encodings, in sums of up to 900 |
+| One sum for a batch's answers, shared signatures, and a second decision | 20,000 mixed cases from 300 seeds, with bad answers, flipped bits and swapped reports, each against its saved record alone. One seed is now `TestACaseInABatchGetsWhatItsSavedRecordGetsAlone`. Earlier tests already have points of small order and odd encodings, in sums of up to 900 |
 | Spent passes | 10 million steps against a map, across the wrap of each counter |
 | The generated JSON readers | 4.3 million edited bodies of all six types, of which they took 0.4 million, and 570,000 edited times. Each that they took was read as the library reads it |
 | The picker's quicker comparison of two sets | It agreed with the old one in all of 29,879 |
