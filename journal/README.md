@@ -265,3 +265,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [The backends' side of a check](backends-side.md)
 - [Slack for five small verifiers](verifier-slack.md)
 - [A second reading of a check's quicker path](check-path-second-reading.md)
+- [How near its roofline a coordinator can get](coordinator-roofline.md)
