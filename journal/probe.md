@@ -33,3 +33,21 @@ In both runs the command began its slowest checks 15 ms late, which is over half
 A step's checks now come independently. The prober keeps the even spread, so that an outage costs checks in proportion to its length.
 
 The resource that was full is only known from a refusal. The guess from the phases was right for the thin link, and is tested on a model of one queue in each phase.
+
+## A first use
+
+A tester (a model) sized a cluster of five replicas, three coordinators and five verifiers from the manual alone. The nodes and the command shared four cores of a busy machine, whose stolen share was not recorded. So these figures say nothing of the product's speed.
+
+| Run | Held | Confirmed in that step | It blamed |
+|---|---|---|---|
+| The defaults | 72 a second | 100% | "Probably the ledger". The next step's p99 leapt from 83 to 326 ms, and its p50 did not rise |
+| `--rate 87` | 317 | 96% | "Probably this machine" |
+| `--rate 200 --growth 50 --step 5s --p99 500ms` | 450 | **57%** | The same |
+| `--rate 20000 --step 5s --p99 900ms` | Nothing | | "This coordinator is full", though the p99 of `start` was 2.7 s |
+| `--rate 220`, with the zone `east` stopped | 381 | 97% | "Probably this machine" |
+| 150 a second for 30 s, with that zone stopped | 150 | 99.9% | |
+
+The rate was plain to read, and the cluster suits a peak of about 150. **The first answer was over four times too low,** and took a stall for a full ledger. Later tests blamed the cores that everything shared, and so could not say which role would fill first.
+The page now shows the output, says how to tell a stall, and says what "this machine" leaves unknown. The page on sizing had no advice for a small cluster.
+
+**Left.** One stall ends a test, where repeating the failed step once would probably have got past this one. The line "Held" does not say that confirmations had fallen.

@@ -118,6 +118,19 @@ It found [a crash](bugs/archive-gives-no-size.md), now fixed, and [a cost on ver
 | The lab's lines | They get the cores that small verifiers leave | No limit or count changes. It is the lab's gain, so runs before and after it do not compare |
 | The step `carried` | New | It shows that some verdict carried answers, and not that all did |
 
+### The race steps and the page on recovery
+
+A tester (a model) read the changes to `.ci` from e260b199 to f5fb1943, with the runbooks' blocks before and after. It did not run those steps. No limit or assertion is looser, and one case is narrower.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `.ci/race` | `internal/ledger` has its own step, with no limit of four tests at once | As strict. Both steps are in `.ci/run`, each of the two skips went with its test's package, and the full link still has its step. `.ci/race tests` alone no longer covers that package |
+| `disaster`: the coordinators | They are stopped before the dry run of `recover`, where they were killed after it | **Narrower.** The dry run no longer meets running coordinators, which the page now rules out. Their folders are still deleted before the recovery. Newly, each must stop cleanly with no ledger |
+| `disaster`: the dry run writes no data | The replicas' data folders must be empty, where they had to be absent | As strict, since the stand-in for `ssh` makes those folders |
+| `disaster`: verifiers keep their credentials | `recovered/nodes` must have exactly the replicas and coordinators, where it had to be empty once they were moved | Stricter, since a missing one now fails too |
+| `faults`: the force | A dry run and the page's first command are added | As strict. Both end in `\|\| echo`, so neither is checked: nothing here requires that the dry run refuses |
+| `faults`: the restore | It follows the page's four steps | As strict. It still has no `--accept-loss`, and compares every verdict. As before, all five replicas keep their credentials, so this step plays no restore with lists missing |
+
 ## A planted bug that was caught only by chance
 
 "Early pieces do not go on from an earlier epoch's" is removed from `lab/planted`, which is **weaker**. `TestTheBackupKeepsUpThroughRestartsInARow` is unchanged, and passed 60 times of 60, but it caught that bug in only 19 of 60.
