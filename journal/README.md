@@ -266,3 +266,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Slack for five small verifiers](verifier-slack.md)
 - [A second reading of a check's quicker path](check-path-second-reading.md)
 - [How near its roofline a coordinator can get](coordinator-roofline.md)
+- [A second reading of customers' keys, the parallel fold and pages of verdicts](customers-second-reading.md)

@@ -148,3 +148,9 @@ Nobody else has read this change.
 | Five tests of spent passes | They read the new structure | As strict. One also requires an empty index |
 | `TestAVerifierCarriesOnlyWhatKeepsItFromFallingBehind`, `TestItWritesTheLibrarysBytes`, `FuzzDecode`, `TestAStallVoidsAReportUnless...` | More cases or fields | Stricter |
 | `TestAFrozenChildDiesWithItsParent` | It calls `RunBehind` | As strict. No test requires that an upload's parser is tied too |
+
+## Customers' keys, the parallel fold and the clients
+
+A tester (a model) read the tests in `internal/worker`, `internal/cli`, `evidence`, `client` and `sdk` that changed from e260b199 to cd6308ef. **None is weaker.**
+The rig gained a held key and `BenchmarkCompare` a case, and all else is new. The planted bug "All tenants share one account" follows its line.
+The tester moved "A customer reads the verdicts from before it had the server" with its code, and nobody else has read that.
