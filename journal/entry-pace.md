@@ -51,7 +51,8 @@ The limit is above the mark of 200,000. Applying is the longest serial stage, at
 ## Again, with shorter entries
 
 0.7.0 and b1cf4504 played the same `gameday` in turn on a 32-core EPYC. The replicas took 548, 380 and 500 µs a check, and 339, 342 and 296. The host took 1, 22 and 28% of the first three runs, and 0, 0 and 43% of the others.
-Those with over 1% were overloaded, which makes batches larger. So the ratio is 0.68 by the medians and 0.62 between the quiet runs, and **the mark of 0.6 is still missed.** The leader still takes about 1.07 cores of 1.53.
+Those with over 1% were overloaded, which makes batches larger. So the ratio is 0.68 by the medians and 0.62 between the quiet runs, and **the mark of 0.6 is still missed.**
 
-On five crowded cores the leader took 0.22 cores at 2,500 checks a second, with a flat profile, and no more with 32 threads. So its core on the large machine is still not explained. With 0.7.0 it stops growing at about 2,000 a second,
-which suggests a loop that runs as fast as it can. At 18,000 a second on virtual machines, filling the next segment with zeros is 11% of the leader and 17% of a follower.
+The leader's "1.1 cores" above is the lab's figure for its busiest *second*. One profile of fecaedec at the peak on that machine has it at 0.63 cores of the replicas' 1.56, and flat:
+system calls 37%, the scheduler 17%, allocating 8%, filling the next segment with zeros 8%, applying 7% and encoding appends 5%. My guess of a loop that runs as fast as it can was wrong.
+Nearly all of it is paid for each entry or each waking. The zeros are the largest part that could go, and are 17% of a follower at 18,000 a second.
