@@ -267,3 +267,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A second reading of a check's quicker path](check-path-second-reading.md)
 - [How near its roofline a coordinator can get](coordinator-roofline.md)
 - [A second reading of customers' keys, the parallel fold and pages of verdicts](customers-second-reading.md)
+- [A second reading of replication and admission](ledger-second-reading.md)

@@ -133,9 +133,9 @@ A tester (a model) read the changes to `.ci` from e260b199 to f5fb1943, with the
 
 ## A planted bug that was caught only by chance
 
-"Early pieces do not go on from an earlier epoch's" is removed from `lab/planted`, which is **weaker**. `TestTheBackupKeepsUpThroughRestartsInARow` is unchanged, and passed 60 times of 60, but it caught that bug in only 19 of 60.
-Only 38 runs of 90 leave a linked piece, for a reason that was not traced. Repeating the scenario until one did took over 40 s in 14 runs of 60. So the links in `shipping/early.go` have no test that always fails without them.
-Nobody else has read this change.
+"Early pieces do not go on from an earlier epoch's" was removed from `lab/planted` in ad09951e, which was **weaker**. `TestTheBackupKeepsUpThroughRestartsInARow` caught it in only 19 runs of 60.
+Its restarts are 33 s apart and the wait for the archive is 30 s, so a base probably took the links' place. **Mended** by a second reader (a model): in `TestEarlyPiecesGoOnFromThoseOfEarlierRestarts` no wait ends.
+It passed 20 times of 20, and failed 20 of 20 with the bug, which is planted again. A second planted bug follows only one link. No test shows that a link admits nothing past its entry.
 
 ## A check's quicker path
 
@@ -154,3 +154,19 @@ Nobody else has read this change.
 A tester (a model) read the tests in `internal/worker`, `internal/cli`, `evidence`, `client` and `sdk` that changed from e260b199 to cd6308ef. **None is weaker.**
 The rig gained a held key and `BenchmarkCompare` a case, and all else is new. The planted bug "All tenants share one account" follows its line.
 The tester moved "A customer reads the verdicts from before it had the server" with its code, and nobody else has read that.
+
+## Replication and admission
+
+[A second reader](ledger-second-reading.md) (a model) judged the tests that changed from e260b199 to 31890ccd in `ledger`, `credit` and `admit`, and three earlier commits.
+
+| Check | Change | Verdict |
+|---|---|---|
+| Tests of `consensus`, `store` and `upkeep` | They name the new parts | As strict. No planted bug was dropped |
+| `TestALoadThatJustFitsAVerifierIsSoonServedInFullAfterAHiccup` | The hiccup lasts 500 ms, and not one beat. Refusals must still begin, and end within 1 s of its last beat | As strict. A new test requires that a short one refuses nothing |
+| The expected failure of unsubmitted challenges | An ordinary test, with two more cases | As strict on the share, which now also counts the first 5 s. Those need no longer be free of refusals |
+| Admission's simulation | A repeat no longer counts towards the ledger's wait | It follows the client, which has its own test |
+| `FuzzDecode` | It decodes the short form, and compares the long one with what version 3 is sent | Stricter |
+| The coordinator's fake ledger | It says which save is the first, as the real one does | Stricter. It is that reader's own change |
+| 0d466efb | A start must take under 3 s, and not 5 | Stricter |
+| ce73125c | Tests in fake time count no CPU time | No limit changes. Those tests can no longer show a coordinator that is full by its gauge |
+| d31a862e | Nobody is excused from witnessing until four verifiers have checked in | Stricter. With fewer, those that never ran count again, so a start can need `--without-witness` |
