@@ -98,7 +98,14 @@ var tactics = map[string]func(m mover, share float64){
 }
 
 // dayOf returns the statement of a day in which a host has a share abroad in some slots. It has been honest before.
-func dayOf(t *testing.T, seed uint64, tactic func(mover, float64), share float64, moved func(slot int) bool) *api.Statement {
+// Each day is a subtest, so that its server has ended before the next day replaces the source of randomness that TLS reads.
+func dayOf(t *testing.T, seed uint64, tactic func(mover, float64), share float64, moved func(slot int) bool) (day *api.Statement) {
+	t.Helper()
+	require.True(t, t.Run("day", func(t *testing.T) { day = playDay(t, seed, tactic, share, moved) }))
+	return day
+}
+
+func playDay(t *testing.T, seed uint64, tactic func(mover, float64), share float64, moved func(slot int) bool) *api.Statement {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Stamps decide where slots begin.
 	m := mover{newRig(t), rand.New(rand.NewPCG(seed, 7))}
@@ -118,9 +125,11 @@ func dayOf(t *testing.T, seed uint64, tactic func(mover, float64), share float64
 
 func TestAHostThatMovesDataGetsNoCleanStatementWhateverItWithholds(t *testing.T) {
 	always, anHour := func(int) bool { return true }, func(slot int) bool { return slot >= 200 && slot < 224 }
-	honestDay := dayOf(t, 0, tactics["submits all"], 0, always)
-	require.Equal(t, map[api.ServerState]int64{api.StateConfirmed: dayMs}, honestDay.StateMs)
-	require.Equal(t, &api.Sampling{Slots: 575, Clean: 575, UnnoticedPercent: 1, UnnoticedPerMille: 2}, honestDay.Servers[0].Sampling)
+	t.Run("honest", func(t *testing.T) {
+		honestDay := dayOf(t, 0, tactics["submits all"], 0, always)
+		require.Equal(t, map[api.ServerState]int64{api.StateConfirmed: dayMs}, honestDay.StateMs)
+		require.Equal(t, &api.Sampling{Slots: 575, Clean: 575, UnnoticedPercent: 1, UnnoticedPerMille: 2}, honestDay.Servers[0].Sampling)
+	})
 	for name, tactic := range tactics {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(2) {
