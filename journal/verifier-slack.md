@@ -65,8 +65,20 @@ In the last, the verifier used only 0.70 of its core, probably because a whole t
 | Commit | The host took | Missed in a million | Provable confirmed, % | A verifier's peak, MB |
 |---|---|---|---|---|
 | a41432d4 | 13%; 51%; 46% | 252,813; 825,005; 749,596 | 59.8; 1.9; 4.4 | 205; 169; 174 |
+| cd6308ef, the only run | 2% | **0** | 95.3 | 210 |
 
-No cheater passed. Those runs measure the host: a verifier that needs 80% of its core cannot lose a fifth of it. At `--scale 0.06` here, the scenario missed none through all six faults, and confirmed 96.8%.
+No cheater passed. In the last run the wait outside faults was 80 ms at p50 and **268 at p99, against a mark of 100**: submitting took 170 of those, and the verifier that reported last 35.
+It also had that day's cheaper lab and coordinators, so the gain is not the verifier's alone. 0.7.0 was not run in turn. The first three runs measure the host: a verifier that needs 80% of its core cannot lose a fifth of it. At `--scale 0.06` here, the scenario missed none through all six faults, and confirmed 96.8%.
+
+**`hot-five --seconds 20`,** with three cores each, in one pair on the box. It misses fewer and confirms more, but **its wait is worse.**
+
+| | The host took | Missed in a million | Provable confirmed, % | p50 in seconds 10 to 19, ms | Verdicts with carried answers |
+|---|---|---|---|---|---|
+| 0.7.0 | 0.4% | 34,107, all refused | 92.6 | 70 to 117 | |
+| cd6308ef | 2.4% | 11,332, all late | 95.5 | 83, rising to 690 | 46% |
+
+The queue grew in asking and submitting, on the cores that coordinators share with the lab, and no coordinator refused anything. Verifiers at 50 to 63% of their cores still carried for nearly half of the verdicts.
+Whether that carrying or the busier host made the queue is not known. The next trial is a larger debt for verifiers with several cores. `gameday` was not run for these changes.
 
 ## A lightly loaded verifier
 
