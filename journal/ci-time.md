@@ -161,3 +161,9 @@ A profile of 110 of the ledger's tests is flat. Its largest part is TLS handshak
 | Move more to `make test-long` | | No: that only hides the time |
 
 With an empty cache, compiling alone takes about five minutes of two cores. So ten minutes would need the tests to compute 40% less.
+
+### The race detector
+
+By e260b199 a whole run took about 1,800 s, and `race` 1,722 of them. Each of the ledger's 313 tests was timed in a process of its own: together they compute for about 2,900 s, and they ran four at once beside two other packages.
+They now have the step `race-ledger`. Beside other work with a load of 90, that took 1,016 s and the rest 1,139, and the whole run 1,939, because `race` had begun late. It now begins first.
+Sharding was the first guess, and was not built: tests in fake time already have a process each.

@@ -126,3 +126,19 @@ It went unanswered, because [the run filled its disk](release-0.6.0.md#a-million
 
 `three-sites` missed 88 in a million with d28a2702, and 329,677 with b67433b4 on [a worse draw of machines](lab-lines.md#the-third-question). Admission, the verifier's turns and the coordinator's use of cores changed in between.
 Only runs in turn on the same machines can tell which it was, and 32 cores do not hold this scenario at its full rate. The smallest set that has carried it has 26 machines, and five spares. 0.7.0 runs in the same turns.
+
+**No regression in misses shows.** Each ran once, in this order, on a draw as bad as that one: the gauge's median was 1,348, and hosts took 24% of it on average. The lab was 83ecd707's for all three. No cheater passed.
+
+| | 83ecd707 | d28a2702 | 0.7.0 |
+|---|---|---|---|
+| Missed in a million | 74 | 82 | 3,664 |
+| p50 and p99 at the peak, ms | 119, 310 | 115, 283 | 137, 602 |
+| Confirmed, % of the provable | 93.9 | 96.0 | 90.9 |
+| Coordinators, replicas and verifiers, µs a check | 607, 188, 1,670 | 653, 188, 1,678 | 837, 206, 1,684 |
+| Cores of coordinators and replicas | 14.4 | 15.2 | 18.9 |
+
+- So b67433b4's run probably measured its hosts, or the two changes to the lab that were then undone.
+- 0.7.0 broke a promise in its run: [it counted one metro as two](bugs/suburb-keeps-its-neighbours-name.md).
+- The newer build confirmed two points fewer than d28a2702. It also carried more answers, 2.3% of verdicts against 0.8, and a verifier that is behind now makes two probes. One run cannot tell that from the hosts.
+- The wait is mostly in submitting: 70 ms of the middle check's 119, of which the save has 35, the liveness check 11 and the judge 7. A commit took 17 ms, where the zones are 10 apart.
+- The cluster took 32 core-hours, and was given back.

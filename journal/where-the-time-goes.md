@@ -122,3 +122,38 @@ Where does the time go after turns, the chain, the new admission, carrying and c
 
 Does the whole herd hold, through its zone's loss and return, now that the lab is cheaper, no proxy stands before a replica and admission rides out jitter? [Half of it](lab-lines.md#the-second-question) found coordinators full at 8,000 a second each.
 Only the whole run has the leap, the ledger and the busiest verifiers at their real size. It has 21 coordinators, so that 14 are left in the cut, on 61 machines with seven spares.
+
+## The third table
+
+29b16a4b ran **once.** The gauge's median was 1,632, and hosts took 15% of it on average. This run had the zone's cut, which the first two lacked, so the tables do not time the code. It took 66 core-hours, and the cluster was given back.
+
+**43,377 of 99,990 checks a second got a verdict, and 547,602 in a million were missed.** All four promises held, and no cheater passed. Every check that got a challenge got a verdict, but some after 25 s.
+
+| Seconds | Due | Verdicts a second | Submitting at p50, ms | What happened |
+|---|---|---|---|---|
+| 10 to 20 | 45,000 | 43,000 | 91 to 113 | Under 1% were refused. The p99 rose from 1.1 to 3.4 s, probably at starved stations |
+| 21 to 33 | 100,000 | 41,000, rising to 81,000 | 385, then 100 to 200 | The lead moved. Admission cut, and climbed slowly beside an idle ledger |
+| 35 to 47 | 100,000 | 0 to 38,000 | 5,168, then 80 | The zone was cut off. Saves paused for 2.7 s, and admission cut again |
+| 48 to 55 | 100,000 | 47,000, rising to 87,000 | 90 to 346 | The zone was back |
+| 57 to 60 | 100,000 | 31,000, then 8,000 | 9,664 | A collapse, with 150,000 in flight |
+
+| At the peak | Second table | Third | Limit |
+|---|---|---|---|
+| Machines | 87 | 61 | |
+| Cores of coordinators, replicas and verifiers | 50, 7, 65 | 50, 7, 55 | 12, 4, 16 to 37, at 100,000 a second |
+| Cores of the lab: load, lines, proxies | 77, 92, 30 | 27, 43, 12 | |
+| Commit at p50 and p99, ms | 22, 511 | 36, 837 | 10 |
+| Refusals that named the ledger | 86% | 80% | |
+
+| Verdicts, mean ms | Wait | Generator late | Asking | Flight | Lab | Verifier | Prover | Submitting |
+|---|---|---|---|---|---|---|---|---|
+| The middle fifth | 367 | 5 | 46 | 23 | 53 | 49 | 22 | 169 |
+| The slowest 1% | 23,240 | 10 | 137 | 18 | 972 | 50 | 107 | 21,946 |
+
+**Why the last were last:** they were admitted just before the collapse. The generator is no longer in the tail.
+
+### What stands in the way
+
+1. **The first limit is the product's control of overload, and no resource.** Replicas were over half idle, and the median coordinator 42%. The ledger's driver [misses 6,000 to 47,000](ledger-on-machines.md#eighth-set-in-turn-with-070-again) through the same fault, so it lacks something of the whole, such as 21 callers that stall, or clients that repeat and hedge.
+2. **Starved stations.** Hosts took 52 and 57% of two, and the lab's queue was 1.4 s at p99. Over 1% were missed before the leap, so this draw could not have shown 100 in a million.
+3. **Coordinators** take 50 cores with 21 of them. The [driver's 316 µs](coordinator-roofline.md) would give 32.
