@@ -28,6 +28,9 @@ const (
 	replyPatience = 10 * time.Second
 	// In a backlog, a save whose challenge has less than pressing left goes before its tenant's others, the first to expire first.
 	pressing = 15 * time.Second
+	// A save that has waited for overdue goes after its tenant's others. That is half of the time for which a caller waits, before
+	// it submits again at any coordinator. In plain order a long backlog would send only saves whose callers have left.
+	overdue = 750 * time.Millisecond
 	// requestBytes is the size at which another request is started.
 	requestBytes = 16 << 10
 	// The mean size is of about meanOf saves.
@@ -174,6 +177,7 @@ func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now, size := time.Now(), 0
+	o.waiting.Demote(func(s save) bool { return now.Sub(s.came) > overdue })
 	// One that has been overtaken for all its life ends in its challenge's turn, and its caller's next try is then sent at once.
 	o.waiting.Promote(func(s save) (int64, bool) { return s.proposals[s.index].ExpiresMs, !now.Before(s.until) })
 	until = o.waiting.Peek().until

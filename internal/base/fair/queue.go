@@ -7,7 +7,7 @@ import (
 )
 
 // A Queue holds items whose owners take turns, one item at a time. Each owner's items keep their order,
-// but for those that are put ahead.
+// but for those that are put ahead or behind.
 // The zero value is ready. It is not safe for concurrent use.
 type Queue[T any] struct {
 	lines map[string]*ownersLine[T]
@@ -19,6 +19,8 @@ type ownersLine[T any] struct {
 	owner string
 	ahead []dueItem[T] // by due
 	items []T
+	// behind go only when the owner has no others.
+	behind []T
 }
 
 type dueItem[T any] struct {
@@ -26,7 +28,15 @@ type dueItem[T any] struct {
 	due  int64
 }
 
-func (l *ownersLine[T]) empty() bool { return len(l.ahead)+len(l.items) == 0 }
+func (l *ownersLine[T]) empty() bool { return len(l.ahead)+len(l.items)+len(l.behind) == 0 }
+
+// rest returns those that go next, once none is ahead.
+func (l *ownersLine[T]) rest() *[]T {
+	if len(l.items) > 0 {
+		return &l.items
+	}
+	return &l.behind
+}
 
 // shift takes the first item.
 func shift[T any](items *[]T) T {
@@ -78,16 +88,25 @@ func (q *Queue[T]) Peek() T {
 	if l := q.turns[0]; len(l.ahead) > 0 {
 		return l.ahead[0].item
 	}
-	return q.turns[0].items[0]
+	return (*q.turns[0].rest())[0]
 }
 
-// Firsts yields each owner's next item, and the first that this has overtaken.
+// Firsts yields each owner's next item, and the first of each kind that this has overtaken.
 func (q *Queue[T]) Firsts() iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for _, l := range q.turns {
-			if len(l.ahead) > 0 && !yield(l.ahead[0].item) || len(l.items) > 0 && !yield(l.items[0]) {
+			if len(l.ahead) > 0 && !yield(l.ahead[0].item) || len(l.items) > 0 && !yield(l.items[0]) || len(l.behind) > 0 && !yield(l.behind[0]) {
 				return
 			}
+		}
+	}
+}
+
+// Demote puts items behind their owner's others, from each owner's first, for as long as late says so.
+func (q *Queue[T]) Demote(late func(T) bool) {
+	for _, l := range q.turns {
+		for len(l.items) > 0 && late(l.items[0]) {
+			l.behind = append(l.behind, shift(&l.items))
 		}
 	}
 }
@@ -95,14 +114,23 @@ func (q *Queue[T]) Firsts() iter.Seq[T] {
 // Promote puts ahead the items that are being overtaken, from each owner's first, for as long as due says so.
 func (q *Queue[T]) Promote(due func(T) (int64, bool)) {
 	for _, l := range q.turns {
-		for len(l.ahead) > 0 && len(l.items) > 0 {
-			at, pressing := due(l.items[0])
-			if !pressing {
-				break
-			}
-			q.count--
-			q.PushAhead(l.owner, shift(&l.items), at)
+		if len(l.ahead)+len(l.items) > 0 {
+			q.promote(l, &l.behind, due)
 		}
+		if len(l.ahead) > 0 {
+			q.promote(l, &l.items, due)
+		}
+	}
+}
+
+func (q *Queue[T]) promote(l *ownersLine[T], from *[]T, due func(T) (int64, bool)) {
+	for len(*from) > 0 {
+		at, pressing := due((*from)[0])
+		if !pressing {
+			return
+		}
+		q.count--
+		q.PushAhead(l.owner, shift(from), at)
 	}
 }
 
@@ -112,7 +140,7 @@ func (q *Queue[T]) Pop() (item T) {
 	if len(l.ahead) > 0 {
 		item = shift(&l.ahead).item
 	} else {
-		item = shift(&l.items)
+		item = shift(l.rest())
 	}
 	q.count--
 	switch {
