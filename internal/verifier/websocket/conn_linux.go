@@ -64,8 +64,19 @@ func (c *conn) serve() (open bool) {
 			return c.upgraded
 		}
 	}
+	if !c.greeted && c.drained() {
+		c.readable = false
+		return true
+	}
 	c.readMessages()
 	return c.resting
+}
+
+// drained reports whether the socket has nothing to read. An event can be for bytes that the handshake has read already.
+func (c *conn) drained() bool {
+	var first [1]byte
+	_, _, err := unix.Recvfrom(c.FD, first[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	return errors.Is(err, unix.EAGAIN)
 }
 
 func (c *conn) shakeHands() {
