@@ -18,7 +18,9 @@ import (
 // restoreOnTheFirst loses the data of the named replicas, and starts the first of them on a restore of the tape.
 func (c *cluster) restoreOnTheFirst(replicas ...string) (printed string) {
 	for _, name := range replicas {
-		c.stop(name)
+		if c.stops[name] != nil {
+			c.stop(name)
+		}
 		require.NoError(c.t, os.RemoveAll(c.data(name)))
 	}
 	first := replicas[0]
@@ -102,6 +104,7 @@ func TestAReplicaThatALateListEndsCanBeRemovedFromARestoredLedger(t *testing.T) 
 		c.stop("l3")
 		c.await("replica", "remove", "l3", "--force")
 		time.Sleep(time.Second)
+		c.stop("l1")                                  // or it could write its list again
 		require.NoError(t, os.Remove(c.listOf("l1"))) // Only the coordinator's list has the removal.
 		c.restoreOnTheFirst("l1", "l2")
 		c.bringBack("l2")
