@@ -134,3 +134,16 @@ b67433b4 ran each once, on five cores. All four promises held, no cheater passed
 | `failover --scale 0.25`, with 13,850 in flight | 25,932 | 25,932 | 97.6 |
 | `pauses --scale 0.08` | 0 | 0 | 92.5 of those that the working verifiers could prove; e260b199 had 92.9 |
 | `bad-night --scale 0.03` | 408 | 0 | 99.6 |
+
+## `gameday` on a quiet host
+
+`gameday --scale 0.25 --seconds 23` ran again, three times in turn. Neither program missed a check, so the earlier pairs measured their hosts, though they may show that this one suffers more from a starved host.
+
+| | 0.7.0 | ecbe48a7 |
+|---|---|---|
+| Hosts took, % | 1, 1, 2 | 0, 1, 4 |
+| Coordinators, µs a check: **0.71 times,** against a mark of 0.6 | 1,127, 1,169, 1,170 | 822, 849, 830 |
+| Replicas: **0.65 times,** against 0.6 | 571, 541, 525 | 348, 356, 350 |
+| p50, ms | 38, 33, 35 | 36, 37, 39 |
+| p99, ms | 85, 67, 69 | 69, 70, 75 |
+| Provable confirmed, % | 98.8, 99.0, 98.9 | 99.0, 98.9, 98.9 |

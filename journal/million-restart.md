@@ -119,3 +119,18 @@ What stands in the way is a quarter of an hour on 32 cores:
 
     regionlab fleet restart --program bin/regioncheck --program OLD/regioncheck
     regionlab fleet scale --balanced 0.75 --slow 4
+
+### On 32 cores
+
+`regionlab fleet restart` then ran once on a quiet machine, with ecbe48a7 and e260b199 in turn on the same million servers, 390,000 verdicts behind. The host took under 0.1%. Enrolling and checking took 261 s.
+
+| | e260b199 | ecbe48a7 |
+|---|---|---|
+| States after a restart, s | 21.6, 22.1, 22.2 | **14.2, 12.6, 13.8** |
+| Agents are served after, s | 6.2, 5.7, 6.4 | 7.7, 6.6, 7.0 |
+| CPU of the replica, the coordinator and the worker, median s | 31, 12, 45 | 28, 12, 51 |
+
+- **The 10 s are missed.** The changes gain 8 s together, and agents wait about 1 s longer. Each change's own gain was not timed.
+- The 82 s of 0.7.0 were beside a million agents on full cores, so they do not compare.
+- All million were confirmed after each restart. They repeat 500 real checks, so that is no count of false flags in the field.
+- The work is 90 s of CPU, where 47 were computed. Half of the wait passes before the catalog has been copied, and the replica's scans for that take over twice what was computed.

@@ -77,3 +77,17 @@ Each run's last `status` failed, for a node that the checker had put back twice.
 
 **The [backup's gap](bugs/backup-gap-under-faults.md) needs no fault of the bucket.** In the third run three epochs began in 42 s, and for 110 s the leaders put only early pieces.
 `backup fetch` ended at entry 938 while the log passed 4,155. It then healed. The loss of every replica in that time would have cost far more than 2 s of verdicts. One run of 0.7.0 had such a gap too.
+
+## After the speed work
+
+Each ran once, unchanged unless said, with builds from 106be088 to 8142cb9c. The first batch had seven scripts and other work on three cores, and was stopped when its set-ups began to starve.
+
+| Folder | Result |
+|---|---|
+| `backups` | 12 held. One first failed its set-up, and held on a second run |
+| `marks`, `quorum` | 27 held, one of them after a failed set-up. The other six did as at cbc0e83d: two limits outside the fault model, and four that need adapting. **The adapted copies were not run** |
+| `servers`, `cobalt` | [23 held, and the other four once adapted](customers-second-reading.md) |
+| `field` | All 11 held, with real cgroups |
+| `year` | Seven of eight held. `long-list-delays-return` failed its set-up on the starved cores. There, two other modes broke and a third failed its set-up, with waits of over a second before any fault. **They must be run again on free cores** |
+
+Not run: `timing`, `libraries`, the random faults, and most controls.

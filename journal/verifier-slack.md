@@ -114,3 +114,17 @@ With the judge's check of those answers taken out, 15 s of `packed` found 23 pro
 
 - **A verifier at the peak needs 55 to 80% of its core,** of which 60% is the kernel's work on 3.8 packets each way. There is no slack for a host that takes a fifth. Give such a verifier two cores.
 - **The box is full** with the lab, and with coordinators that spend 2.5 cores on P-256's answers alone.
+
+## `hot-five` again
+
+`hot-five --seconds 20` then ran three times in turn, with the same lab for both. The queue did not return, so it probably needed the busier host. Its cause is still not traced.
+
+| | 0.7.0 | ecbe48a7 |
+|---|---|---|
+| The host took, % | 2, 0, 0 | 0, 0, 0 |
+| Missed in a million | 40,380, 0, 0 | 0, 0, 0 |
+| p50, ms | 119, 67, 74 | 62, 61, 61 |
+| p99, ms | No verdict, 141, 137 | 95, 95, 95 |
+| Provable confirmed, % | 91.4, 96.9, 96.8 | 97.0, 96.5, 97.0 |
+| Verdicts with carried answers, % | | 14, 11, 11 |
+| Coordinators, µs a check | 320, 311, 314 | 244, 246, 249 |

@@ -170,3 +170,13 @@ The tester moved "A customer reads the verdicts from before it had the server" w
 | 0d466efb | A start must take under 3 s, and not 5 | Stricter |
 | ce73125c | Tests in fake time count no CPU time | No limit changes. Those tests can no longer show a coordinator that is full by its gauge |
 | d31a862e | Nobody is excused from witnessing until four verifiers have checked in | Stricter. With fewer, those that never ran count again, so a start can need `--without-witness` |
+
+## Three tests that failed by chance
+
+Each was traced, and no limit or assertion changed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestAHostThatMovesDataGetsNoCleanStatement…`, under the race detector | One day's server still read the source of randomness that the next day replaced | Each day is a subtest |
+| `TestAPreparedConnectionHoldsNoStack…`, about 1 run in 150 on crowded cores | The product's: a connection that was woken for nothing kept its stack | The verifier looks before it reads. 1,800 runs then passed |
+| `TestAReplicaThatALateListEnds…`, 5 runs of 108 | It deleted the list of a running replica, which could write it again | The replica stops first. 100 runs then passed |
