@@ -180,3 +180,6 @@ Each was traced, and no limit or assertion changed.
 | `TestAHostThatMovesDataGetsNoCleanStatement…`, under the race detector | One day's server still read the source of randomness that the next day replaced | Each day is a subtest |
 | `TestAPreparedConnectionHoldsNoStack…`, about 1 run in 150 on crowded cores | The product's: a connection that was woken for nothing kept its stack | The verifier looks before it reads. 1,800 runs then passed |
 | `TestAReplicaThatALateListEnds…`, 5 runs of 108 | It deleted the list of a running replica, which could write it again | The replica stops first. 100 runs then passed |
+
+`TestRandomSuspensions` failed every time with `-short` after 7a9fc2f1, which added a fault and so changed what each seed draws. No promise was broken: one layout's six seeds had three suspensions, and the test wants more than one for every two seeds.
+Its cases of operations now play twice as many seeds, the old ones among them, under the same rule.

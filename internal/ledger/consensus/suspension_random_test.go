@@ -98,7 +98,7 @@ func TestRandomSuspensions(t *testing.T) {
 	}
 	for _, size := range layouts {
 		t.Run(fmt.Sprintf("operations on %d founders and %d spares", size[0], size[1]), func(t *testing.T) {
-			eachSeed(t, *seeds/2, func(seed uint64) *sim { return operate(seed, size[0], size[1], nothing, hastily) })
+			eachSeed(t, *seeds, func(seed uint64) *sim { return operate(seed, size[0], size[1], nothing, hastily) })
 		})
 	}
 }
