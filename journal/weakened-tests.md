@@ -183,3 +183,5 @@ Each was traced, and no limit or assertion changed.
 
 `TestRandomSuspensions` failed every time with `-short` after 7a9fc2f1, which added a fault and so changed what each seed draws. No promise was broken: one layout's six seeds had three suspensions, and the test wants more than one for every two seeds.
 Its cases of operations now play twice as many seeds, the old ones among them, under the same rule.
+
+A second reader (a model) read these four changes, and found no check weaker. It noted that the last changes a failing test's workload, which is allowed only because the new one is as strict.
