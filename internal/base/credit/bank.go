@@ -51,6 +51,8 @@ const (
 	assuredShare = 0.25
 	// A budget is lifted once the demand has fitted in it for liftAfter.
 	liftAfter = time.Second
+	// A budget whose queue does not come rises to so many times the service. A lift would let a flood in.
+	climb = 1.5
 	// For waryFor after that, a short queue that never empties in relapseIn brings it back.
 	waryFor, relapseIn = 10 * time.Second, 1500 * ms
 	// A budget may begin by aiming at a queue that is longer by mostSlack. That shrinks while asks are refused, so many times slower than time passes.
@@ -85,6 +87,8 @@ type Bank struct {
 	rises               int
 	// stood is how long a long queue has not been going away, and fitted how long the demand has been within the budget.
 	stood, fitted time.Duration
+	// roomy is how long a limit has had no queue behind it.
+	roomy time.Duration
 	// lingered is how long every wait has been over Short, since the last limit. That counts until waryUntil.
 	lingered, waryUntil time.Duration
 	slack               time.Duration // how much longer than Short the queue may be for now
@@ -167,6 +171,9 @@ func (b *Bank) step(now, elapsed time.Duration) {
 	b.watchStall(now, elapsed)
 	if b.watchDrain(now, elapsed); !b.drain.open() {
 		b.watchCut(now, elapsed)
+	}
+	if b.roomy += elapsed; !b.limited || b.busy() || b.Overflowing || max(b.queue, b.all.Backlog) > b.Short {
+		b.roomy = 0
 	}
 	b.budget = b.steer(now)
 	b.lift(now, elapsed, full)
@@ -355,6 +362,7 @@ func (b *Bank) watchCut(now, elapsed time.Duration) {
 func (b *Bank) delay() time.Duration { return b.all.Lag + b.floor + 3*b.Step }
 
 // steer returns the budget that brings the queue to Short in two feedback delays. Faster would overshoot.
+// If no queue has come by then, the capacity is out of date, and that step of a few percent would need many seconds to find it.
 func (b *Bank) steer(now time.Duration) float64 {
 	work := b.pace() * (1 + float64(b.Short+b.slack-b.queue)/float64(2*b.delay()))
 	switch {
@@ -362,6 +370,8 @@ func (b *Bank) steer(now time.Duration) float64 {
 		work = min(work, (1-drainDepth)*b.pace())
 	case b.drain.open():
 		work = min(work, b.pace())
+	case b.Shared && b.roomy > 2*b.delay():
+		work = max(work, climb*b.service.rate)
 	case b.queue < b.Short/4:
 		work = max(work, rush*b.service.rate)
 	}
