@@ -384,7 +384,7 @@ func (b *Bank) asks(work float64) float64 {
 }
 
 func (b *Bank) grant(claim Claim) Grant {
-	g := Grant{Capacity: b.capacity, Wait: b.all.Wait, Floor: b.floor, Overflowing: b.Overflowing}
+	g := Grant{Capacity: max(b.capacity, b.recovery.capacity), Wait: b.all.Wait, Floor: b.floor, Overflowing: b.Overflowing}
 	g.ceiling, g.debt = b.forecast.ceiling, b.forecast.debt
 	g.Dummies = b.forecast.dummies * min(claim.Demand/max(b.all.Demand, 1), 1)
 	if budget := stricter(b.budget, b.foreseen()); budget > 0 {

@@ -42,3 +42,20 @@ func TestAClimbLetsNoFloodIn(t *testing.T) {
 	s.run()
 	assert.Less(t, s.flows[0].p99(8, s.seconds), 500*ms)
 }
+
+// The first leader after the stall is slow, and hands the lead on while the backlog remains.
+func TestTheCapacityFromBeforeAStallOutlastsASecondLeader(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := crowded(seed)
+			s.flows[0].rate = [][2]float64{{0, 40}, {4, 6000}, {leapSeconds, 6000}}
+			s.pauses, s.dips = []span{{5 * time.Second, 2 * time.Second}, {8 * time.Second, 180 * ms}}, []span{{7 * time.Second, 2 * time.Second}}
+			s.away = span{5 * time.Second, time.Minute}
+			s.run()
+			herd := s.flows[0]
+			t.Log(herd.admitted[:s.seconds])
+			assert.Greater(t, herd.admittedShare(11, 12), 0.9)
+		})
+	}
+}
