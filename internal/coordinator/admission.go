@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/cpu"
+	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/pick"
@@ -109,6 +110,22 @@ func exportAdmission(factory promauto.Factory, admission *admit.Controller) *pro
 		gauge("budget", "Asks a second that may be admitted, or 0 if there is no limit.", func(l admit.Load) float64 { return l.Budget })
 		gauge("wait_seconds", "The least time that work has lately waited.", func(l admit.Load) float64 { return l.Wait.Seconds() })
 		gauge("floor_seconds", "The part of that wait that is known to be no queue.", func(l admit.Load) float64 { return l.Floor.Seconds() })
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "regioncheck_admission_ledger_capacity", Help: "Saves a second that the ledger is known to serve, for all coordinators.",
+	}, func() float64 { return admission.Load(admit.LedgerBusy).Capacity })
+	for _, resource := range []admit.Cause{admit.CoordinatorBusy, admit.LedgerBusy} {
+		for rule := credit.NoLimit + 1; rule < credit.Rules; rule++ {
+			factory.NewGaugeFunc(prometheus.GaugeOpts{
+				Name: "regioncheck_admission_rule", Help: "1 for the rule that began the present limit.",
+				ConstLabels: prometheus.Labels{"resource": string(resource), "rule": rule.String()},
+			}, func() float64 {
+				if admission.Load(resource).Rule == rule {
+					return 1
+				}
+				return 0
+			})
+		}
 	}
 	refusals := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "regioncheck_refusals_total", Help: "Asks that admission refused, by cause.",

@@ -97,6 +97,7 @@ type Bank struct {
 	recovery            recovery
 	drain               drain
 	limited             bool
+	rule                Rule
 	burst               burst
 	forecast            forecast
 	budget              float64 // asks a second, or 0 for no limit
@@ -145,7 +146,7 @@ func (b *Bank) resume(now time.Duration, first Claim) {
 	floor := cmp.Or(first.floor, b.Long)
 	*b = Bank{
 		Kind: b.Kind, Overflowing: b.Overflowing, Shared: b.Shared, CheckCost: b.CheckCost, claims: b.claims, steppedAt: now - b.Step, usual: b.usual,
-		capacity: first.capacity, floor: floor, limited: first.limited,
+		capacity: first.capacity, floor: floor, limited: first.limited, rule: first.rule,
 		forecast: forecast{ahead: first.ceiling > 0, ceiling: first.ceiling, debt: first.debt},
 	}
 	if first.ceiling > 0 {
@@ -163,8 +164,9 @@ func (b *Bank) step(now, elapsed time.Duration) {
 		b.capacity = max(b.capacity*math.Exp2(-elapsed.Minutes()), b.service.rate)
 	}
 	b.count(elapsed, before)
-	full := b.full()
-	if full && !b.limited {
+	rule := b.full()
+	if rule != NoLimit && !b.limited {
+		b.rule = rule
 		b.limit(now)
 	}
 	b.tighten(elapsed)
@@ -176,7 +178,7 @@ func (b *Bank) step(now, elapsed time.Duration) {
 		b.roomy = 0
 	}
 	b.budget = b.steer(now)
-	b.lift(now, elapsed, full)
+	b.lift(now, elapsed, rule != NoLimit)
 	b.foresee(now, elapsed)
 }
 
@@ -290,9 +292,9 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 	}
 }
 
-// full reports whether the queue needs a limit. A short one does if it grows under more load than the resource is known to
+// full returns the rule by which the queue needs a limit. A short one does if it grows under more load than the resource is known to
 // carry. Any other load would have fitted a moment ago, so its queue may pass, for as long as no check would be late.
-func (b *Bank) full() bool {
+func (b *Bank) full() Rule {
 	all, asked, carried := &b.all, b.liveDemand(), rush*b.capacity+leastRush
 	steep := carried
 	if b.Shared {
@@ -308,7 +310,19 @@ func (b *Bank) full() bool {
 	stands := b.queue > b.Long && b.stood >= b.patience
 	// A load just over the capacity would take many seconds to build a long queue again.
 	relapsed := b.lingered > relapseIn && b.steppedAt < b.waryUntil
-	return rushed && (grows || swamped) || stalled || b.fallen() || stands || relapsed || b.Overflowing && b.queue > b.Short || all.Backlog > LongestBacklog
+	switch {
+	case stalled || all.Backlog > LongestBacklog:
+		return Stall
+	case b.Overflowing && b.queue > b.Short:
+		return Overflow
+	case rushed && (grows || swamped):
+		return Rush
+	case b.fallen():
+		return Fall
+	case stands || relapsed:
+		return Standing
+	}
+	return NoLimit
 }
 
 // liveDemand leaves out users that have fallen silent. Their load may have moved to the others, and would then count twice.
@@ -388,6 +402,9 @@ func (b *Bank) grant(claim Claim) Grant {
 	g.ceiling, g.debt = b.forecast.ceiling, b.forecast.debt
 	g.Dummies = b.forecast.dummies * min(claim.Demand/max(b.all.Demand, 1), 1)
 	if budget := stricter(b.budget, b.foreseen()); budget > 0 {
+		if g.Rule = b.rule; budget != b.budget {
+			g.Rule = SlowProvers
+		}
 		demands := make([]float64, 0, len(b.claims))
 		for _, c := range b.claims {
 			demands = append(demands, c.Demand)

@@ -66,6 +66,7 @@ func TestANewLeaderGoesOnFromTheLastGrant(t *testing.T) {
 	next := NewBank(Ledger).Claim(0, 0, claimOf(2500, 200, 200, 30*ms).After(last))
 	assert.InEpsilon(t, 400, next.Budget, 0.1)
 	assert.Equal(t, 2*ms, next.Floor)
+	assert.Equal(t, Stall, next.Rule)
 }
 
 // Saves are given up after a time, so the wait of a long backlog does not fall however much is refused.
@@ -128,7 +129,7 @@ func TestABudgetIsDividedMaxMinFairly(t *testing.T) {
 }
 
 func TestAGrantCrossesTheWire(t *testing.T) {
-	sent, got := Grant{Budget: 0.5, Prompt: 1.5, Assured: 2, Capacity: 3, Dummies: 4, Wait: 5, Floor: 6, Overflowing: true, ceiling: 7, debt: 8}, Grant{}
+	sent, got := Grant{Budget: 0.5, Prompt: 1.5, Assured: 2, Capacity: 3, Dummies: 4, Wait: 5, Floor: 6, Overflowing: true, Rule: Fall, ceiling: 7, debt: 8}, Grant{}
 	r := codec.NewReader(Append(nil, &sent))
 	Read(&r, &got)
 	require.NoError(t, r.Close())

@@ -39,12 +39,13 @@ type Claim struct {
 	capacity, ceiling, debt float64
 	floor                   time.Duration
 	limited                 bool
+	rule                    Rule
 }
 
 // After returns the claim of a user whose last grant was the given one.
 func (c Claim) After(last Grant) Claim {
 	c.capacity, c.ceiling, c.debt = last.Capacity, last.ceiling, last.debt
-	c.floor = last.Floor
+	c.floor, c.rule = last.Floor, last.Rule
 	c.limited = last.Prompt > 0
 	return c
 }
@@ -65,6 +66,8 @@ type Grant struct {
 	Wait, Floor time.Duration
 	// Overflowing is the bank's.
 	Overflowing bool
+	// Rule is the one that began the limit.
+	Rule Rule
 	// These are the forecast's, for the next leader.
 	ceiling, debt float64
 }
@@ -95,35 +98,35 @@ const perUnit = 1000
 // mostRate is more than any load, and longestTime than any wait. They keep a bank's sums finite.
 const mostRate, longestTime = 1e9, time.Hour
 
-func (c *Claim) fields() ([]*float64, []*time.Duration, *bool) {
+func (c *Claim) fields() ([]*float64, []*time.Duration, *bool, *Rule) {
 	return []*float64{&c.Demand, &c.Taken, &c.Admitted, &c.Arrived, &c.MeanArrived, &c.Served, &c.Open, &c.Out, &c.Over, &c.Abandoning, &c.capacity, &c.ceiling, &c.debt},
-		[]*time.Duration{&c.Wait, &c.Backlog, &c.Lag, &c.floor}, &c.limited
+		[]*time.Duration{&c.Wait, &c.Backlog, &c.Lag, &c.floor}, &c.limited, &c.rule
 }
 
-func (g *Grant) fields() ([]*float64, []*time.Duration, *bool) {
-	return []*float64{&g.Budget, &g.Prompt, &g.Assured, &g.Capacity, &g.Dummies, &g.ceiling, &g.debt}, []*time.Duration{&g.Wait, &g.Floor}, &g.Overflowing
+func (g *Grant) fields() ([]*float64, []*time.Duration, *bool, *Rule) {
+	return []*float64{&g.Budget, &g.Prompt, &g.Assured, &g.Capacity, &g.Dummies, &g.ceiling, &g.debt}, []*time.Duration{&g.Wait, &g.Floor}, &g.Overflowing, &g.Rule
 }
 
 // A Message is a *Claim or a *Grant.
 type Message interface {
-	fields() ([]*float64, []*time.Duration, *bool)
+	fields() ([]*float64, []*time.Duration, *bool, *Rule)
 }
 
 // Append encodes a message.
 func Append(b []byte, m Message) []byte {
-	rates, times, flag := m.fields()
+	rates, times, flag, rule := m.fields()
 	for _, rate := range rates {
 		b = codec.AppendUvarints(b, uint64(math.Ceil(min(max(*rate, 0), mostRate)*perUnit)))
 	}
 	for _, t := range times {
 		b = codec.AppendUvarints(b, uint64(min(max(*t, 0), longestTime)))
 	}
-	return codec.AppendBool(b, *flag)
+	return codec.AppendUvarints(codec.AppendBool(b, *flag), uint64(*rule))
 }
 
 // Read decodes what Append wrote.
 func Read(r *codec.Reader, into Message) {
-	rates, times, flag := into.fields()
+	rates, times, flag, rule := into.fields()
 	for _, rate := range rates {
 		*rate = float64(r.Uvarint()) / perUnit
 		r.Require(*rate <= mostRate)
@@ -133,4 +136,5 @@ func Read(r *codec.Reader, into Message) {
 		r.Require(*t >= 0 && *t <= longestTime)
 	}
 	*flag = r.Bool()
+	*rule = Rule(r.Uvarint() % uint64(Rules))
 }

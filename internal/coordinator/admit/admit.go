@@ -226,6 +226,9 @@ type Load struct {
 	Budget float64
 	// Pressure is how near the resource is to being limited, where 1 is limited.
 	Pressure float64
+	// The ledger and the cores also say which rule began the limit, and the work a second that they are known to serve.
+	Rule     credit.Rule
+	Capacity float64
 }
 
 // Load returns the load on the resource that has that cause. Of the verifiers, it is the one under most pressure.
@@ -237,7 +240,7 @@ func (c *Controller) Load(resource Cause) (most Load) {
 			continue
 		}
 		l.update(c.now(), c.lags.felt())
-		load := Load{l.Wait, min(l.Floor, l.Wait), l.Budget, min(l.pressure(), mostPressure)}
+		load := Load{l.Wait, min(l.Floor, l.Wait), l.Budget, min(l.pressure(), mostPressure), l.Rule, l.Capacity}
 		if l.Budget > 0 || l.stalled {
 			load.Pressure = 1
 		}

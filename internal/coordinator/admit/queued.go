@@ -108,7 +108,7 @@ func (q *queued) measure(now time.Duration, u use) {
 		c.Wait = r.Silent
 	case r.Silent == 0 && max(r.Span, now-q.claimedAt) > credit.Life: // It is idle.
 		*c = credit.Claim{}
-		q.own.Budget, q.own.Prompt = 0, 0
+		q.own.Budget, q.own.Prompt, q.own.Rule = 0, 0, credit.NoLimit
 	}
 	span := (now - q.claimedAt).Seconds()
 	q.out.advance(now)
