@@ -90,3 +90,29 @@ func TestAnOverdueSaveStaysInTheBacklogAndEndsWithItsLife(t *testing.T) {
 		require.Error(t, <-overtaken)
 	})
 }
+
+func TestSavesAreCountedAndTheirBacklogShows(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		client, newSave := behindNarrowLink(t)
+		var last func() <-chan error
+		var ends []<-chan error
+		for range narrowRate {
+			last = newSave()
+			ends = append(ends, last())
+		}
+		time.Sleep(300 * time.Millisecond)
+		stats := client.SaveStats()
+		assert.Positive(t, stats.Waiting)
+		assert.Equal(t, 300*time.Millisecond, stats.Backlog)
+		assert.InDelta(t, stats.WindowBytes, stats.OpenBytes, 2*narrowSave)
+		assert.Greater(t, stats.RoundTrip, 20*time.Millisecond)
+		for _, end := range ends {
+			require.NoError(t, <-end)
+		}
+		require.NoError(t, <-last())
+		_, err := client.Save(t.Context(), ledger.Proposal{})
+		require.Error(t, err)
+		stats = client.SaveStats()
+		assert.Equal(t, [...]uint64{1 + narrowRate, 1, 1}, [...]uint64{stats.First, stats.Repeated, stats.Failed})
+	})
+}

@@ -69,6 +69,8 @@ type outbox struct {
 	window   window.Window
 	// saveBytes is the mean size of a save of late, and dummies how many have been saved since the last reading.
 	saveBytes, dummies int
+	// These count the saves that have ended.
+	first, repeated, failed atomic.Uint64
 }
 
 // add needs the lock.
@@ -141,7 +143,11 @@ func (c *Client) SaveAll(ctx context.Context, proposals []Proposal) []Result {
 }
 
 func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Result)) {
-	b := &batch{proposals: proposals, results: make([]Result, len(proposals)), done: done, came: time.Now(), until: until}
+	b := &batch{proposals: proposals, results: make([]Result, len(proposals)), came: time.Now(), until: until}
+	b.done = func(results []Result) {
+		c.outbox.count(results)
+		done(results)
+	}
 	nowMs := c.NowMs()
 	c.outbox.mu.Lock()
 	defer c.outbox.mu.Unlock()
@@ -153,7 +159,7 @@ func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Resul
 		}
 	}
 	if valid == 0 {
-		go done(b.results)
+		go b.done(b.results)
 		return
 	}
 	b.left.Store(int64(valid))

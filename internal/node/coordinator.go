@@ -213,6 +213,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	router := web.NewRouter(p.catalog)
 	router.Log = n.Log
 	checks := coordinator.New(p.turns, coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics})
+	coordinator.ExportSaves(n.metrics, p.ledger.SaveStats)
 	p.ready = checks.Ready
 	ready := func() error { return n.ready(ctx) }
 

@@ -42,6 +42,12 @@ func (w *Window) Room() int {
 	return least + min(int(w.rate*extraSpan.Seconds()), extra) + w.size - w.open
 }
 
+// Open is how many bytes are unanswered.
+func (w *Window) Open() int { return w.open }
+
+// RoundTrip is the mean of the last round.
+func (w *Window) RoundTrip() time.Duration { return w.trend.last }
+
 // Take counts a request that is sent.
 func (w *Window) Take(bytes int) { w.open += bytes }
 
