@@ -63,7 +63,7 @@ The last four copies are by the author of the new statements. The tester ran the
 In 17 stalls another replica stopped before an absent one was suspended, which the changelog admits. Each ended when the absent one returned or with a force.
 
 The other is **an outage of one replica, which 0.7.0 has too**. If the catalog's file in `rows` is deleted under load, the replica reopens its folder about every 0.7 s and takes no part, through a restart.
-The manual says that damaged rows are replaced at the next pack. A script repeated it twice on each release. Checks went on, and the cause was not traced.
+The manual says that damaged rows are replaced at the next pack. A script repeated it twice on each release. Checks went on. [It has since been fixed](bugs/deleted-rows-stop-a-replica.md).
 
 `nemesis/checker` ran three times for 150 s. Its rule V12 now wants rule 5, in place of 4, for exactly the verdicts with a device or travel.
 

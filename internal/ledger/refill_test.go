@@ -143,3 +143,20 @@ func TestAnEntryThatCannotBeReadIsRepairedWithNoElection(t *testing.T) {
 	require.Contains(t, leader.Log(), "repaired a damaged entry")
 	require.NotContains(t, leader.Log(), "takes no part until its data folder")
 }
+
+// A pack that changes nothing in the catalog reads none of its rows, so only the writing of the snapshot misses them.
+func TestAReplicaKeepsItsPartAndPacksAgainAfterItsRowsWereDeleted(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := startPacking(t, 3, nil)
+		victim := cluster.Nodes[0]
+		_, err := cluster.Client().Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "tenant/north", Value: []byte("value")}}})
+		require.NoError(t, err)
+		outgrow(t, cluster)
+		require.NoError(t, victim.Disk.RemoveAll(ledgertest.Dir+"/rows"))
+		outgrow(t, cluster)
+		snap, err := store.ReadSnapshot(victim.Disk, ledgertest.Dir)
+		require.NoError(t, err)
+		require.NoError(t, snap.CheckRows())
+		require.NotContains(t, victim.Log(), "takes no part")
+	})
+}

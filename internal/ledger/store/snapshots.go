@@ -37,7 +37,8 @@ func (s *Snapshots) latest() *Snapshot { return s.current.Load() }
 
 var errInstalled = errors.New("the store has been given a snapshot, and must be opened again")
 
-// replace stops the store if it fails, since either file may then be on disk.
+// replace stops the store if it fails, since either file may then be on disk. Missing rows are found before the file is touched.
+// The store must go on then, so that packing can take them from a peer.
 func (s *Snapshots) replace(snap *Snapshot) error {
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
@@ -45,7 +46,9 @@ func (s *Snapshots) replace(snap *Snapshot) error {
 		return errInstalled
 	}
 	if err := snap.Write(s.opts.FS, s.opts.Dir); err != nil {
-		s.opts.Failed(err)
+		if !errors.Is(err, ErrDamagedRows) {
+			s.opts.Failed(err)
+		}
 		return err
 	}
 	s.publish(snap)
