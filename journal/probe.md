@@ -50,4 +50,4 @@ A tester (a model) sized a cluster of five replicas, three coordinators and five
 The rate was plain to read, and the cluster suits a peak of about 150. **The first answer was over four times too low,** and took a stall for a full ledger. Later tests blamed the cores that everything shared, and so could not say which role would fill first.
 The page now shows the output, says how to tell a stall, and says what "this machine" leaves unknown. The page on sizing had no advice for a small cluster.
 
-**Left.** One stall ends a test, where repeating the failed step once would probably have got past this one. The line "Held" does not say that confirmations had fallen.
+So a step that fails with no refusal is now repeated once, and a step fails if its confirmed share is ten points under the first's. A rate that held only at its second try is not reported, since a rate at the edge would then have two chances.

@@ -29,6 +29,8 @@ type service struct {
 	freeAt time.Time
 	asks   []time.Time
 	fault  Ending
+	// unconfirmed makes every verdict too slow a proof.
+	unconfirmed bool
 }
 
 func (s *service) pass(ctx context.Context, p Phase) error {
@@ -66,6 +68,8 @@ func (s *service) Submit(ctx context.Context, _ api.Submission) (*api.Verdict, e
 	s.mu.Lock()
 	if s.fault == Unmeasured {
 		verdict.Outcome, verdict.Reason = api.Inconclusive, api.ReasonTooFewVerifiers
+	} else if s.unconfirmed {
+		verdict.Outcome, verdict.Reason = api.Inconclusive, api.ReasonTooSlow
 	}
 	s.mu.Unlock()
 	return verdict, s.pass(ctx, Submit)
@@ -101,6 +105,35 @@ func TestARampFindsTheCapacityAndWhatIsFull(t *testing.T) {
 	}
 }
 
+func TestOneStallDoesNotEndARampOrCountAsHeld(t *testing.T) {
+	for capacity, held := range map[int]float64{1400: 1125, 900: 500} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &service{queued: Submit, capacity: capacity}
+			time.AfterFunc(plan.Step+time.Second, func() { s.fail(Late) })
+			time.AfterFunc(plan.Step+1100*time.Millisecond, func() { s.fail("") })
+			report, err := s.checker().Ramp(t.Context(), plan, func(Step) {})
+			require.NoError(t, err)
+			require.False(t, report.Steps[1].Held)
+			require.InDelta(t, 750, report.Steps[2].Rate, 0)
+			require.InDelta(t, held, report.Held, 0)
+		})
+	}
+}
+
+func TestAStepDoesNotHoldOnceFewerAreConfirmed(t *testing.T) {
+	for outside, held := range map[bool]float64{false: 500, true: plan.MaxRate} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &service{unconfirmed: outside}
+			report, err := s.checker().Ramp(t.Context(), plan, func(Step) { s.unconfirmed = true })
+			require.NoError(t, err)
+			require.InDelta(t, held, report.Held, 0)
+			if !outside {
+				require.Contains(t, report.Full, "fewer were confirmed")
+			}
+		})
+	}
+}
+
 func TestARampGivesWayAtTheFirstRefusalWhateverItsLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, lenient := &service{queued: Submit, capacity: 1400, refusesAfter: 50 * time.Millisecond}, plan
@@ -109,6 +142,7 @@ func TestARampGivesWayAtTheFirstRefusalWhateverItsLimits(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, map[Ending]int{Refused: 1}, report.Steps[len(report.Steps)-1].Missed)
 		require.Contains(t, report.Full, "the ledger is full")
+		require.True(t, report.Steps[len(report.Steps)-2].Held, "a refused step is not repeated")
 	})
 }
 

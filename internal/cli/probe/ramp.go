@@ -11,8 +11,12 @@ import (
 	"regioncheck/api"
 )
 
-// warmUpChecks open the connections, and are not counted.
-const warmUpChecks = 10
+const (
+	// warmUpChecks open the connections, and are not counted.
+	warmUpChecks = 10
+	// mostFall is how far a step's confirmed share may be below the first step's.
+	mostFall = 0.1
+)
 
 var errStopped = errors.New("the test was stopped before it found a limit")
 
@@ -23,21 +27,21 @@ type Plan struct {
 	Step                  time.Duration
 	// StartAt, if set, is when the first step begins. Each then begins a fixed time after the last, so that machines keep in step.
 	StartAt time.Time
-	// A step holds if its p99 is within P99, and at most MissedPerMillion of its checks are missed.
+	// A step holds if its p99 is within P99, at most MissedPerMillion of its checks are missed, and its confirmed share has not fallen.
 	P99              time.Duration
 	MissedPerMillion float64
 }
 
 // A Report is the result of a load test.
 type Report struct {
-	// Held is the highest rate that held, or 0.
+	// Held is the highest rate that held at its first try, or 0.
 	Held float64 `json:"held"`
 	// Full says what kept the next rate from holding. It is empty if every step held.
 	Full  string `json:"full,omitzero"`
 	Steps []Step `json:"steps"`
 }
 
-// Ramp raises the rate until a step does not hold, and gives each step to progress. If ctx ends, it reports the steps that were finished.
+// Ramp raises the rate until one does not hold, and gives each step to progress. If ctx ends, it reports the steps that were finished.
 func (c *Checker) Ramp(ctx context.Context, plan Plan, progress func(Step)) (report Report, _ error) {
 	if err := c.warmUp(ctx); err != nil {
 		return report, err
@@ -45,23 +49,33 @@ func (c *Checker) Ramp(ctx context.Context, plan Plan, progress func(Step)) (rep
 	if !plan.StartAt.IsZero() && time.Now().After(plan.StartAt) {
 		return report, errors.New("the time to start has passed")
 	}
-	for n, rate := 0, plan.Rate; ; n, rate = n+1, min(math.Ceil(rate*plan.Growth), plan.MaxRate) {
+	var leastConfirmed float64
+	for n, rate, repeat := 0, plan.Rate, false; ; n++ {
 		from := time.Now()
 		if !plan.StartAt.IsZero() { // A step that holds has no check open for longer than this.
 			from = plan.StartAt.Add(time.Duration(n) * (plan.Step + giveUpAfter))
 		}
-		step := c.runStep(ctx, plan, from, rate)
+		step := c.runStep(ctx, tally{plan: plan, leastConfirmed: leastConfirmed}, from, rate)
 		if ctx.Err() != nil {
 			return report, errStopped
 		}
 		report.Steps = append(report.Steps, step)
 		progress(step)
-		if !step.Held {
+		leastConfirmed = report.Steps[0].confirmedShare() - mostFall
+		if step.Held && !repeat {
+			report.Held = rate
+		}
+		// One stall can spoil a step. But a refusal is no stall, and the other machines would not repeat it.
+		repeat = !step.Held && !repeat && n > 0 && rate < plan.MaxRate && step.Missed[Refused] == 0 && plan.StartAt.IsZero()
+		switch {
+		case repeat:
+		case !step.Held:
 			report.Full = step.full(report.Steps[0])
 			return report, nil
-		}
-		if report.Held = rate; rate >= plan.MaxRate {
+		case rate >= plan.MaxRate:
 			return report, nil
+		default:
+			rate = min(math.Ceil(rate*plan.Growth), plan.MaxRate)
 		}
 	}
 }
@@ -80,13 +94,12 @@ func (c *Checker) warmUp(ctx context.Context) error {
 }
 
 // runStep stops offering checks as soon as the step cannot hold, or the service is overloaded. That is how it gives way to other tenants.
-func (c *Checker) runStep(ctx context.Context, plan Plan, from time.Time, rate float64) Step {
+func (c *Checker) runStep(ctx context.Context, t tally, from time.Time, rate float64) Step {
 	stop, giveWay := context.WithCancel(ctx)
 	defer giveWay()
-	count := int(math.Ceil(rate * plan.Step.Seconds()))
-	t := tally{plan: plan, planned: count}
+	t.planned = int(math.Ceil(rate * t.plan.Step.Seconds()))
 	var mu sync.Mutex
-	c.offer(ctx, stop, from, atRandom(count, plan.Step), func(r result) {
+	c.offer(ctx, stop, from, atRandom(t.planned, t.plan.Step), func(r result) {
 		mu.Lock()
 		defer mu.Unlock()
 		if t.add(r); t.failed() {

@@ -24,19 +24,23 @@ type Step struct {
 	PhaseP99Ms map[string]float64 `json:"phase_p99_ms"`
 	// Problem is the commonest reason that was given for a miss.
 	Problem string `json:"problem,omitzero"`
+
+	fell bool
 }
 
 // A tally gathers a step's results.
 type tally struct {
-	plan    Plan
-	planned int
+	plan           Plan
+	planned        int
+	leastConfirmed float64
 
-	checks, missed, slow, confirmed int
-	overloaded                      bool
-	endings                         map[Ending]int
-	problems                        map[string]int
-	waits                           []time.Duration
-	phases                          [phases][]time.Duration
+	checks, missed, slow   int
+	confirmed, unconfirmed int
+	overloaded             bool
+	endings                map[Ending]int
+	problems               map[string]int
+	waits                  []time.Duration
+	phases                 [phases][]time.Duration
 }
 
 func (t *tally) add(r result) {
@@ -49,6 +53,8 @@ func (t *tally) add(r result) {
 	}
 	if r.outcome == api.Confirmed {
 		t.confirmed++
+	} else if r.ending == OK {
+		t.unconfirmed++
 	}
 	if r.ending == Refused || r.ending == Failed {
 		problem, answered := errors.AsType[*api.Problem](r.err)
@@ -67,12 +73,19 @@ func (t *tally) add(r result) {
 
 // failed reports whether the step cannot hold, whatever becomes of its other checks.
 func (t *tally) failed() bool {
-	return t.overloaded || t.slow > t.planned/100 || float64(t.missed) > t.plan.MissedPerMillion*float64(t.planned)/1e6
+	return t.overloaded || t.slow > t.planned/100 || float64(t.missed) > t.plan.MissedPerMillion*float64(t.planned)/1e6 || t.fell()
 }
+
+// fell reports whether too few will be confirmed. A missed check has its own limit, and does not count here.
+func (t *tally) fell() bool {
+	return float64(t.unconfirmed) > (1-t.leastConfirmed)*float64(t.planned)
+}
+
+func (s Step) confirmedShare() float64 { return float64(s.Confirmed) / float64(s.Checks) }
 
 func (t *tally) step(rate float64) Step {
 	s := Step{
-		Rate: rate, Held: !t.failed(), Checks: t.checks, Missed: t.endings, Confirmed: t.confirmed,
+		Rate: rate, Held: !t.failed(), Checks: t.checks, Missed: t.endings, Confirmed: t.confirmed, fell: t.fell(),
 		P50Ms: percentileMs(t.waits, 50), P99Ms: percentileMs(t.waits, 99), PhaseP99Ms: map[string]float64{},
 	}
 	for p, took := range t.phases {
@@ -109,6 +122,8 @@ func (s Step) full(first Step) string {
 		return "nothing is known to be full, since the first rate was already too slow"
 	case grown[Start] > most/10 && grown[Start] > 1: // A check waits for a core at every message, and this is only its first wait.
 		return "probably this machine, which began its checks late"
+	case s.fell:
+		return "fewer were confirmed, so probably the verifiers, or this machine answers them late"
 	case s.Missed[Unmeasured] > 0 || grown[Measure] == most:
 		return "probably the verifiers, or the routes to them"
 	case grown[Ask] > grown[Submit]/3: // An ask does not wait for the ledger.
