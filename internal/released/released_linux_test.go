@@ -44,6 +44,10 @@ func TestCheckpointsExtractsStatementsAndIndexesAreRead(t *testing.T) {
 			}
 			c.must(args...)
 		}
+		if c.release >= "0.8.0" {
+			c.must("verify", c.path("label.jsonl"), "--key", c.read("audit.pub"))
+			c.must("verify", c.path("label-statement.txt"), "--key", c.read("audit.pub"))
+		}
 		sameAnswer(c.t, c.read("answers/commit.json"), c.must("data", "check", c.path("data.index"), c.path("data.bin")))
 	})
 }
@@ -160,6 +164,9 @@ func sameAnswers(t *testing.T, c *cluster) {
 	if c.release >= "0.3.0" {
 		sameAnswer(t, c.read("answers/set-aside.json"), c.must("audit", "set-aside", "--tenant", "northline"))
 		sameAnswer(t, c.read("answers/holds.json"), c.must("audit", "holds", "list", "--tenant", "cobalt"))
+	}
+	if c.release >= "0.8.0" {
+		assert.Contains(t, c.must("fleet", "status", "--label", "customer-20", "--tenant", "northline"), `"Here"`)
 	}
 	c.must("audit", "export", c.path("again.jsonl"), "--tenant", "northline")
 	summary := c.must("verify", c.path("again.jsonl"), "--key", c.read("audit.pub"))

@@ -23,6 +23,8 @@ func (c *cluster) raiseVersion() {
 	require.NoError(t, err)
 	storedAt := version.V1
 	switch {
+	case c.release >= "0.8.0":
+		storedAt = version.V4
 	case c.release >= "0.7.0":
 		storedAt = version.V3
 	case c.release >= "0.6.0":

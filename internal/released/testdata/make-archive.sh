@@ -1,6 +1,6 @@
 #!/bin/bash
 # Adds to a release's folder a second cluster's whole bucket, with sliced and grouped packs, the search index and the backup.
-# Run it after make.sh:  .ci/archive make-archive.sh 0.7.0
+# Run it after make.sh. CARRYING is a folder with the release's program, built with -tags alwayscarry:  .ci/archive make-archive.sh 0.8.0
 set -euo pipefail
 umask 077
 mkdir "$1/archived" "$1/archived/answers" && out=$(cd "$1/archived" && pwd)
@@ -44,6 +44,11 @@ regioncheck api-keys create --tenant northline --scope check > northline.key
 post() { curl -fsS --noproxy '*' --cacert cluster/ca.pem -H "Authorization: Bearer $(cat northline.key)" --json @- "$REGIONCHECK_URL/v1/$1"; }
 echo '{"region": "wide", "subject": "alice", "subject_key": "p256:A2sX0fLhLEJH-Lzm5WOkQPJ3A32BLeszoPShOUXYmMKW"}' |
 	post challenges | jq '{token, reports: []}' | post verdicts
+
+# From here on, two verifiers leave their answers for the judge to check.
+for n in v1 v3; do stop $n && PATH=$CARRYING:$PATH start verifier $n; done
+carried() { (regioncheck check wide --subject alice --tenant northline --json || true) | jq -e '.rule == 6 and .outcome == "CONFIRMED"'; }
+retry carried
 
 # An index needs eight packs.
 stop l1

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Fills a new folder with what a release stores. Run it once for each release, with that release's
-# regioncheck on the PATH:  make.sh 0.7.0
+# regioncheck on the PATH:  make.sh 0.8.0
 set -euo pipefail
 umask 077
 mkdir "$1" "$1/answers" && out=$(cd "$1" && pwd)
@@ -57,6 +57,7 @@ with_device() {
 }
 public=$(regioncheck keygen frank.key)
 retry with_device
+retry outcome CONFIRMED wide --subject heidi --device 13,10 --accuracy-km 0.05 --near-km 2000 --network cable --patience-ms 200 "${as[@]}"
 regioncheck data commit "$out/data.bin" --out local.index --json > local.json
 retry outcome CONFIRMED wide --subject grace --expect-address 127.0.0.0/16 --commitment "$(jq -r .commitment local.json)" --data local.index "${as[@]}"
 
@@ -66,6 +67,8 @@ regioncheck fleet tokens create --uses 2 "${as[@]}" > fleet.token
 agent() { regioncheck agent --tenant northline --name web-1 --key server.key --join-token-file fleet.token --once; }
 retry agent
 regioncheck fleet change web-1 --interval 6s "${as[@]}"
+regioncheck fleet change web-1 --labels "$(seq -s , -f 'customer-%g' 20)" "${as[@]}"
+regioncheck api-keys create --tenant northline --scope customer --server-label customer-20 > cluster/customer.key
 regioncheck fleet remove web-2 web-3 "${as[@]}"
 
 # An erasure leaves redactions, and has the replicas pack their logs. That of a server also stores the servers' states.
@@ -99,7 +102,7 @@ regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 1
 # A verifier's revocation leaves a fence in the catalog, and a lasting change in the replicas' lists.
 regioncheck verifiers add v9 --address 127.0.77.29:17402 --metro M9 --position 10,11 --error-km 100 > token
 regioncheck join v9 --token-file token
-regioncheck verifiers revoke v9
+retry regioncheck verifiers revoke v9
 # The lists also say what each kind of revocation means, as the entries of the kind redo that a recovery would write.
 regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 10,10 --error-km 100 > /dev/null
 regioncheck keys recovery cluster/second-recovery.key
@@ -126,9 +129,12 @@ jq -r .audit_key init.json > "$out/audit.pub"
 regioncheck audit checkpoint --tenant northline > "$out/log.checkpoint"
 regioncheck audit export "$out/extract.jsonl" --subject alice --tenant northline
 regioncheck fleet statement --from "$(date -u +%F)" --tenant northline > "$out/statement.txt"
+today=(--from "$(date -u +%F)" --api-key-file cluster/customer.key)
+regioncheck audit export "$out/label.jsonl" --label customer-20 "${today[@]}"
+regioncheck fleet statement "${today[@]}" > "$out/label-statement.txt"
 stop c1
 regioncheck backup "$out/backup" --credentials cluster/nodes/l1
-# One replica is killed, so that its index is behind its log.
+# One replica is killed, so that its index is behind its log. The others suspend it before they stop.
 kill -9 "$(cat l3.pid)" && rm l3.pid
 for file in *.pid; do stop "${file%.pid}"; done
 rm -r cluster/nodes/v[2-7]
