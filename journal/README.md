@@ -241,6 +241,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 
 - [What was kept of the work that did not land](refused-work.md)
 - [Tests that had been weakened](weakened-tests.md)
+- [A test for each known issue](known-tests.md)
 - [A proof that binds](binding-proof.md)
 - [What the fixes cost a check](cost-of-fixes.md)
 - [Tests that took a stall for a failure](stalls-in-tests.md)

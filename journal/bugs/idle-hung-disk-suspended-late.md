@@ -4,4 +4,4 @@
 - **Shows:** a zone's disks hang, and its replicas are not yet suspended 5 s later. A restart of another replica before then waits for them.
 - **Cause:** a hung disk shows only in a write that does not end, so its 4 s count from the next write. These disks had none for 0.6 s.
 - **Not tried:** a write that an idle replica makes only to test its disk.
-- **To repeat it,** at commit 5d4b7648: `go test ./internal/ledger/consensus -run TestRandomLossesOfZones/5 -first-seed 5621 -seeds 1`. Later commits give that seed another course, in which it passes.
+- **Test:** `TestKnownADiskThatHangsWhileIdleIsSuspendedLate`. It was found with seed 5621 of `TestRandomLossesOfZones/5`, at commit 5d4b7648.

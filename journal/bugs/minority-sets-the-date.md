@@ -10,3 +10,5 @@
 A coordinator that starts later has no such votes, and cannot tell which clocks are wrong. It answers retry-later, and names the clocks.
 
 **Test.** `TestVerifiersThatStopLeaveTheDateToNoMinority`. On a cluster with two clocks an hour behind, 0.5.0 answered retry-later, and both coordinators now give `verifiers_down`.
+
+**What is left.** That later coordinator refuses checks, and so does any if every verifier that is up has a wrong clock. `TestKnownAMinorityOfWrongClocksSetsTheDateWhileTheOthersAreDown` shows both.

@@ -9,3 +9,4 @@
 **Fix.** From cluster version 4 on, [a pack's name covers a commitment to each subject](../provable-redactions.md). Older packs keep their names, and so cannot gain one.
 
 **Test.** `TestASearchNoticesAPackThatWasRedactedBeforeItWasIndexed`.
+`TestKnownASearchMissesThatAnOlderPackWasRedactedBeforeItWasIndexed` shows what is left.

@@ -10,3 +10,6 @@ The wait is thus held only against followers, and outweighs the preference of 15
 **Not changed.** The lead stays where it is, and no verdict is lost. To judge all alike brings back a lead that moves whenever cores are short. The tests need pings that take well under 150 ms.
 
 **The tests** now run in [fake time](../fake-time.md), where no ping waits for a core.
+
+**Open.** `TestKnownAPreferredReplicaDoesNotGetTheLeadOnStarvedCores` delays every message, except for a moment in each 5 s. It showed a second cause: the leader takes that wait for its queue, and so has up to 120 ms taken off its cost.
+With followers judged by their least round trips it still failed, and it passed once the queue was left out too.

@@ -20,3 +20,5 @@ A tester (a model) made one run of each, side by side on three crowded cores, wi
 ## What is left
 
 The leader could read the list during its watch, and answer before it deletes. Both change the order around the claim that fences a clone, so neither was tried.
+
+`TestKnownALongListInASlowBucketKeepsChangesWaitingAfterARestart` shows the reading and deleting: 37 s with 900 objects, and 8 s with none. Its replica's watch of the holder is short.

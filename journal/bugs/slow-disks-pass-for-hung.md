@@ -21,4 +21,7 @@ The other 17 cases were the same either way, among them all in which the leader'
 
 **Why it stays.** No fix was tried. Such disks miss every check anyway. One could require that nothing at all has committed, and scale both limits by the time of a write.
 
-**Test.** None yet.
+**With real replicas,** in fake time, the cause is `blocksAMajority`. Three with equal disks had 14 elections in a minute at 1 s a write, 9 at 1.5 s and none at 0.3 s. Five with disks of 0.3 to 1.4 s had 13 to 16.
+Without that rule they had none. Nor had they when it also required that nothing has committed in those 1.5 s, as `n.commit > n.ago(slowTicks).commit` does. The random simulations were not played with that.
+
+**Test.** `TestKnownEquallySlowDisksCostElections`.

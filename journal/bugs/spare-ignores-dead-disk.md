@@ -10,6 +10,6 @@
 
 **Wrong guess.** At first any problem counted. A tester (a model) cut only the leader's connections to a healthy replica, which was then revoked.
 
-**What is left.** A disk that hangs, and gives no error, calls no spare.
+**What is left.** A disk that hung, and gave no error, called no spare. [That is fixed too](hanging-disk-calls-no-spare.md).
 
 **Test.** `TestASpareReplacesAReplicaWhoseDiskIsDead`.

@@ -5,4 +5,4 @@
   d later applies another entry at 149. The restored ledger has the first.
 - **Cause:** both holders of the entry had lost it, one by an old disk and one by damage. The simulation excuses a replaced ledger whose majority has gone back, but counts only old and empty disks.
   It was not traced why d, which knows of its damage, did not stop the others. The simulation is unchanged.
-- **Test:** `go test ./internal/ledger/consensus -run TestRandomOperations/3_founders_and_2 -first-seed 24881 -seeds 2`.
+- **Test:** none. `go test ./internal/ledger/consensus -run TestRandomOperations/3_founders_and_2 -first-seed 24881 -seeds 2` showed it when it was found, but that seed has since taken another course.

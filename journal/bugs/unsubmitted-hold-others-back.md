@@ -29,3 +29,4 @@ A mean that only weighted slow checks less (by 20 or 100) also did that, but ser
 **Left.** The abandoning tenant still lowers the share of other tenants with slow provers. Until its first challenges expire, nothing can tell it from them.
 
 **Tests.** `TestChallengesThatAreNeverSubmittedHoldNoOtherTenantBack` and `TestSlowProversGetTheirShareBesideAPromptTenant`.
+`TestKnownChallengesThatAreNeverSubmittedHoldBackAnotherTenantsSlowProvers` shows what is left: 85% of a load that fits is admitted.

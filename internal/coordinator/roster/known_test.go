@@ -40,3 +40,23 @@ func TestKnownACoordinatorWhoseClockTurnsFastVoidsAnHonestReport(t *testing.T) {
 	require.False(t, w.inDoubt(), "it has not stepped aside yet")
 	knowntest.Fails(t, "slow-clock-before-found", func(t require.TestingT) { require.Empty(t, honest.since(lease)) })
 }
+
+// The replicas' time is right, and a date that NoLater refuses gives every check retry-later.
+func TestKnownAMinorityOfWrongClocksSetsTheDateWhileTheOthersAreDown(t *testing.T) {
+	refusal := func(r *rig, behind, down int) error {
+		for _, f := range r.fleet[:behind] {
+			f.wrong = -time.Hour
+		}
+		for _, f := range r.fleet[len(r.fleet)-down:] {
+			f.silent = true
+		}
+		r.run(5 * time.Second)
+		_, err := r.NoLater((today + r.clock).Milliseconds())
+		return err
+	}
+	require.NoError(t, refusal(newRig(t, 5), 2, 2), "those that are down were heard before")
+	require.NoError(t, refusal(newRig(t, 7), 3, 3), "one that is up has the right time")
+	for _, err := range []error{refusal(coldRig(t, 5), 2, 2), refusal(newRig(t, 7), 3, 4)} {
+		knowntest.Fails(t, "minority-sets-the-date", func(t require.TestingT) { require.NoError(t, err) })
+	}
+}

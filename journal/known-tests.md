@@ -1,0 +1,34 @@
+# A test for each known issue
+
+## The problem
+
+About twenty known issues were marked as having no test. A model compared the rest with the tests, and found more gaps:
+
+- Four bugs of consensus had only a seed at an old commit. Any change to the messages gives a seed another course, and the seven seeds that were played again no longer showed theirs.
+- Two rows had no test and no mark: a lagging follower, and an older pack that is redacted before it is indexed.
+- Five bugs had tests and no row, since the manual states them elsewhere. One had neither: challenges that are never submitted.
+
+## The choice
+
+Each new test is a script in the simulation or in fake time, and pins no seed, so a change elsewhere should not end it. Each has a control, which differs only in the trigger and must pass.
+[lab/known](../lab/known/README.md#the-test-of-each-known-issue) lists them. One bug was [fixed instead](bugs/deleted-rows-stop-a-replica.md).
+
+A control does not prove the cause. So for three tests the supposed cause was also taken out of the product, and that corrected two of them:
+
+| Bug | With its cause taken out |
+|---|---|
+| [A leap of terms](bugs/split-vote-after-a-leap.md) | The first test still failed. Its limit left no time to learn of the term, and now does |
+| [A preferred replica](bugs/placement-on-starved-cores.md) | It still failed. There is a second cause |
+| [Slow disks](bugs/slow-disks-pass-for-hung.md) | No elections. The simulation of consensus had none either once replicas were told how long writes take, so it seemed to be that rig's artefact. Real replicas in fake time showed it at once |
+
+## What could not be reproduced
+
+These keep their †. All tries were in fake time with three replicas, unless they say otherwise.
+
+| Known issue | Tried | Result |
+|---|---|---|
+| Look-ups pause for seconds beside two full disks | 60 runs under saves: any two replicas, 0 to 200 MiB free, filled up to 2 s apart | The longest gap between look-ups was 75 ms |
+| The same | 30 runs in which writes also fail until the ballast is given up | 1.6 s at most, which fits the 0.5 s before a folder is opened again and the 1 s of settling. The one sighting was 6 s |
+| Retry-later for 30 s after a thin link was mended | 36 runs: the leader's, the followers' or all links at 5 to 150 KB/s, for 3 to 25 s, with three clients | All saved again within 2.7 s. This rig has no admission, and no kernel that backs off |
+| Reads get retry-later for minutes, with an archive and starved cores | 64 callers, look-ups of 0.75 to 1.2 s, and every spare core held in steps of 120 to 400 ms | They got at least 83% of the answers that 16 places have room for. So it is not the look-ups' line. [The throttle](bugs/lookups-behind-polite-work.md) is the likelier cause, and has its test |
+| Elections, with heavy reads on a full link and starved cores | All traffic held for 100 to 400 ms at a time, for two thirds of the time | One election in four runs with reads, and none in four without. That is too rare for a test, and a held link is no starved core |
