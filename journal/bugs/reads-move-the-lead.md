@@ -14,4 +14,4 @@ The throttle's rate was tried first as the measure, and the lead moved in five r
 
 **Tests.** `TestAPacedFrameLeavesLittleOnTheWay` and `TestAPaceOpensUpOnALongRoute`.
 
-**Still open.** A tester (a model) saw the lead move once with a build of 0.6.0, when the link narrowed to 1 MB/s. No read failed. `lab/known` has no case for it.
+**Still open.** A tester (a model) saw the lead move once with a build of 0.6.0, when the link narrowed to 1 MB/s. No read failed. It is under [a fall in capacity](capacity-falls.md) in the known issues, whose case has no readers.
