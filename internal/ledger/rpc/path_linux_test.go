@@ -29,9 +29,8 @@ func connectedPair(t *testing.T) (sender, receiver net.Conn) {
 func TestAConnectionEndsIfWhatItSendsIsLost(t *testing.T) {
 	t.Parallel()
 	sender, receiver := connectedPair(t)
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	onSocket(receiver, func(fd int) {
-		require.NoError(t, unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	onSocket(receiver, func(fd int) { // It then drops every packet, since none is sent with so high a TTL.
+		require.NoError(t, unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255))
 	})
 	conn := NewConn(sender, time.Minute, new(version.Known))
 	require.NoError(t, conn.Write(Frame{Kind: KindPing, Payload: padding}))
