@@ -291,24 +291,3 @@ func TestAFollowerAcknowledgesOnlyWhatItHasCompared(t *testing.T) {
 	follower.applied = end - 3
 	require.Zero(t, acknowledged(end-1, &raftpb.Entry{Term: new(term - 1), Index: &end}), "it has yet to apply its own")
 }
-
-// To an empty one it would answer with its commit index, though a force may have given those entries up.
-func TestAProbeHasAnEntryWhileAFollowerMayBeOfTheLastRelease(t *testing.T) {
-	s, m := serving(t, 3, Config{Unfed: func() bool { return true }})
-	s.crash(m[1])
-	s.carried(m[0], 20)
-	s.run(heartbeatTicks)
-	applied, probes := m[0].node.applied, 0
-	s.blocked = func(_, to string, sent Message) bool {
-		if to == m[1].name && sent.Appends() && sent.raft.GetIndex() < applied && !m[0].node.peer(to).route.matched {
-			probes++
-			require.NotEmpty(t, sent.raft.GetEntries())
-			require.Equal(t, fingerprintOf(m[0].disk.entries[sent.raft.GetIndex()]), fingerprintOf(sent.raft.GetEntries()[0]))
-		}
-		return false
-	}
-	s.start(m[1])
-	require.True(t, s.until(100, func() bool { return m[1].node.last == m[0].node.last }), "%s", s)
-	require.Positive(t, probes)
-	require.NoError(t, s.violation)
-}

@@ -96,7 +96,7 @@ func (n *Node) requireGenerations() {
 
 // dropRun stops counting all that a peer's last run has said, and withdraws its token.
 func (n *Node) dropRun(p *peer) {
-	p.run, p.gave, p.got, p.unanswered = 0, 0, 0, nil
+	p.run, p.gave, p.got, p.unanswered, p.end = 0, 0, 0, nil, logEnd{}
 	delete(n.recovery.answers, p.name)
 	delete(n.recovery.earlier, p.name)
 	delete(n.election.votes, p.name)

@@ -105,7 +105,8 @@ type Config struct {
 	Spare func() bool
 	// Suspending, if set, reports whether the log's cluster version lets a leader suspend voters.
 	Suspending func() bool
-	// Unfed, if set, reports whether some replica may be of a release that takes no standing order. A leader then sends to all by itself.
+	// Unfed, if set, reports whether some replica may be of release 0.7.0, which takes no standing order. A leader then sends to all by itself,
+	// and checks their acknowledgements.
 	Unfed func() bool
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
@@ -117,8 +118,8 @@ type Config struct {
 	// heavyBytes, if set, replaces the constant, for the simulation.
 	heavyBytes int
 
-	// skipCrossingCheck is for the simulation, like those below.
-	skipCrossingCheck bool
+	// skipCrossingCheck is for the simulation, like those below. With skipComparing a follower answers as one of release 0.7.0.
+	skipCrossingCheck, skipComparing bool
 
 	// The simulation turns rules off, to show that it finds what they prevent.
 	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations bool

@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
 )
 
 // To an append that begins before its commit index, Raft answers with that index, and looks at no entry. But after a force
@@ -9,7 +12,7 @@ import (
 
 // stepAppend gives Raft a message of the leader's.
 func (n *Node) stepAppend(m *raftpb.Message) {
-	if m.GetType() != raftpb.MsgApp || m.GetIndex() >= n.commit || m.GetTerm() < n.state.Term || n.cfg.skipConflicts {
+	if m.GetType() != raftpb.MsgApp || m.GetIndex() >= n.commit || m.GetTerm() < n.state.Term || n.cfg.skipConflicts || n.cfg.skipComparing {
 		n.step(m)
 		return
 	}
@@ -37,11 +40,27 @@ func (n *Node) limitToCompared(response *raftpb.Message) {
 	}
 }
 
-// probeEntries returns what a probe carries after an applied entry. A follower of release 0.7.0 acknowledges all that it has
-// committed, unless an entry shows it a conflict. Raft's search stops where the logs part, so the next entry does.
-func (n *Node) probeEntries(after uint64) []*raftpb.Entry {
-	if !n.unfed() {
-		return nil
+// A logEnd is where a peer has said that its log ended while it was in a term.
+type logEnd struct {
+	term uint64
+	last entry.Position
+}
+
+// mayBeUncompared reports whether an acknowledgement could be that answer of Raft's, as a follower of release 0.7.0 passes it on.
+//
+// In this leader's term nobody else changes the follower's log, and a committed entry never leaves it. So if the follower has
+// committed an entry that this log lacks, every end that it reports in the term is at or past that entry, and is not in this log.
+// Any other follower reports an end in this log once it has taken an entry. Before ledFrom an acknowledgement commits nothing.
+func (n *Node) mayBeUncompared(p *peer, answer *raftpb.Message) bool {
+	if answer.GetReject() || answer.GetIndex() < n.ledFrom || n.role != raft.StateLeader || answer.GetTerm() != n.state.Term || !n.unfed() {
+		return false
 	}
-	return n.entries(after+1, after+2)
+	if p.end.term != n.state.Term {
+		return true
+	}
+	if answer.GetIndex() > p.end.last.Index {
+		return false
+	}
+	term, known := n.termOf(p.end.last.Index)
+	return !known || term != p.end.last.Term
 }

@@ -27,6 +27,8 @@ type peer struct {
 	spare bool
 	// final is the last entry that it has said is committed.
 	final fingerprint
+	// end is the latest that this run of it has reported.
+	end logEnd
 	// foreign is set once it has been reported as belonging to another cluster.
 	foreign bool
 	// conflicts is set from a refusal, by either side, until its next answer.
@@ -150,6 +152,9 @@ func (n *Node) meet(p *peer, m Message) {
 		n.dropRun(p)
 		p.run, p.gave, p.foreign = m.run, n.fresh(), false
 	}
+	if m.standing.term >= p.end.term {
+		p.end = logEnd{m.standing.term, m.standing.last}
+	}
 	n.hearDoubt(m.standing.doubt)
 }
 
@@ -210,7 +215,9 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 			n.step(m.raft)
 		}
 	case raftpb.MsgAppResp:
-		if !n.overtaken(p, m.raft) {
+		if n.mayBeUncompared(p, m.raft) {
+			n.askForToken(p) // The answer has the end of its log, and the follower acknowledges again at the next heartbeat.
+		} else if !n.overtaken(p, m.raft) {
 			n.acknowledge(m.raft)
 		}
 		n.notePace(p)
@@ -251,7 +258,7 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 	case appends && p.route.matched: // a stream carries its entries
 	default:
 		if appends && m.GetIndex() < n.applied {
-			m.Entries = n.probeEntries(m.GetIndex()) // What Raft put there starts with a blank.
+			m.Entries = nil // They start with a blank.
 		}
 		n.send(p, Message{kind: kindRaft, token: p.got, raft: m})
 	}

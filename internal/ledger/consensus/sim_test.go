@@ -88,6 +88,8 @@ type machine struct {
 	used      bool // it has applied an entry, which its credentials remember
 	// The disk finishes its writes only at every slowness-th step, if that is set.
 	slowness int
+	// While stuck is set it applies nothing.
+	stuck bool
 }
 
 type packet struct {
@@ -360,7 +362,7 @@ func (s *sim) work(m *machine) {
 		}
 		s.on(m, func(n *Node) { n.Done(w.Receipt) })
 	}
-	for len(m.applies) > 0 && !m.frozen && s.rand.Float64() >= s.lateness {
+	for len(m.applies) > 0 && !m.frozen && !m.stuck && s.rand.Float64() >= s.lateness {
 		a := m.applies[0]
 		m.applies = m.applies[1:]
 		for _, e := range a.Entries {
