@@ -6,7 +6,7 @@ import (
 
 const (
 	// A voter is suspended once no replica has seen it work for silenceTicks, or for deathTicks if it has closed its connection.
-	silenceTicks, deathTicks = 160, 8
+	silenceTicks, deathTicks = 120, 8
 	// A replica tells the others that a voter works for vouchTicks after it has seen so.
 	vouchTicks = 3 * greetTicks
 )
