@@ -1,16 +1,22 @@
 package ledger_test
 
 import (
+	"cmp"
+	"context"
+	"io"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
 )
@@ -90,6 +96,99 @@ func TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged(t *testing.T) {
 		require.False(t, s.saysPurged(), "it may have sent an upload as it woke")
 		time.Sleep(15 * time.Second)
 		require.True(t, s.saysPurged())
+	})
+}
+
+// hooked is an archive whose puts of slices end as a function says, which is called once their content has been read.
+type hooked struct {
+	pack.Archive
+	beforeSlice func(name string, content []byte) error
+}
+
+const landsSoon = 8 * time.Second
+
+func (hooked) LandsWithin() time.Duration { return landsSoon }
+
+func (h hooked) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	if strings.HasSuffix(name, pack.SliceSuffix) {
+		read, err := io.ReadAll(io.NewSectionReader(content, 0, size))
+		if err = cmp.Or(err, h.beforeSlice(name, read)); err != nil {
+			return err
+		}
+	}
+	return h.Archive.Put(ctx, name, content, size)
+}
+
+// One replica repeats the put of a slice, as a client does that gets no answer, while the others delete the expired pack.
+func TestATombstoneOutlastsTheUploadsOfTheLastReplicaToPurge(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := shipper{ledgertest.New(t, 3), t, &packtest.Archive{Versioned: true}}.start()
+		var late sync.Map
+		repeating, givesUp := make(chan struct{}), make(chan struct{})
+		repeat := sync.OnceFunc(func() { close(repeating) })
+		slow := s.Nodes[2]
+		for _, n := range s.Nodes {
+			n.Stop()
+			n.Window = 64 << 20
+			n.Archive = hooked{s.archive, func(name string, content []byte) error {
+				if n != slow {
+					<-repeating
+					return nil
+				}
+				late.Store(name, content)
+				repeat()
+				<-givesUp
+				return errorfs.ErrInjected
+			}}
+			n.Start()
+			s.AwaitReady()
+		}
+		proposals := make([]ledger.Proposal, 2100)
+		for i := range proposals {
+			proposals[i] = proposal(s.Client(), "north", forgotten)
+		}
+		for _, result := range s.Client().SaveAll(patient(t), proposals) {
+			require.NoError(t, result.Err)
+		}
+		remove(t, s.Client(), "nobody") // It makes the replicas pack their logs.
+		<-repeating
+		remove(t, s.Client(), "")
+		require.Eventually(t, func() bool { return len(s.archivedVerdicts()) == 0 }, time.Minute, time.Second, "the others delete the pack")
+		time.Sleep(3 * landsSoon)
+		close(givesUp)
+		awaitPurge(t, s.Cluster)
+		slow.Stop() // It forgets the puts that had no answer.
+		slow.Start()
+
+		time.Sleep(landsSoon / 2)
+		require.False(t, s.saysPurged())
+		for name, content := range late.Range {
+			s.archive.Objects.Store(name, content)
+		}
+		require.Eventually(t, s.saysPurged, 3*landsWithin, time.Second)
+		for _, prefix := range []string{"slice-", "tombstone-"} {
+			left, err := s.archive.ListVersions(t.Context(), prefix)
+			require.NoError(t, err)
+			require.Empty(t, left)
+		}
+	})
+}
+
+func TestTombstonesAreDeletedThoughSomeRemovalIsAlwaysUnpurged(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		s.restartWith(hooked{Archive: s.archive})
+		s.takeArchive(s.member())
+		s.save(forgotten)
+		remove(t, s.Client(), "nobody")
+		require.NoError(t, pack.TombstoneFor("shard-1-").Put(t.Context(), s.archive))
+		for range 8 * landsSoon / time.Second {
+			remove(t, s.Client(), "nobody")
+			time.Sleep(time.Second)
+		}
+		left, err := pack.Tombstones(t.Context(), s.archive)
+		require.NoError(t, err)
+		require.Empty(t, left)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -46,8 +47,16 @@ type listings struct {
 	waits []lateWait
 	// tombstonesAt is when a wait is next begun for the tombstones' sake, if there is no other.
 	tombstonesAt time.Time
+	// sighted are tombstones that no wait could take yet.
+	sighted sighting
 	// locked is the last wait whose listing finished for only some tenants, unless a later one has finished for all.
 	locked *lockedListing
+}
+
+// A sighting is a listing of tombstones. The removals that made them are no later than rev.
+type sighting struct {
+	tombstones []pack.Tombstone
+	rev        uint64
 }
 
 // A lockedListing is made again at retry, or once a pass has got further than purged, which shows that some lock has ended.
@@ -64,7 +73,7 @@ type lateWait struct {
 	ends time.Time
 	// base is an entry of the log. No object of the backup that begins at or after it has the removed data.
 	base uint64
-	// tombstones were in the archive when it began.
+	// tombstones are not needed once it has ended.
 	tombstones []pack.Tombstone
 }
 
@@ -144,7 +153,7 @@ func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
 		}
 		wait.base = writer.PurgedBase()
 	}
-	tombstones, err := pack.Tombstones(ctx, l.cfg.Archive)
+	tombstones, err := l.tombstonesUpTo(ctx, rev)
 	if err != nil {
 		return err
 	}
@@ -155,6 +164,28 @@ func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
 		l.waits = append(l.waits, wait)
 	}
 	return nil
+}
+
+// tombstonesUpTo returns those that a wait for a revision may take. The first replica to purge a removal leaves its tombstones, while
+// another may still be sending the parts. So they are left for a wait that begins once all have purged it.
+func (l *lastLister) tombstonesUpTo(ctx context.Context, rev uint64) (due []pack.Tombstone, _ error) {
+	tombstones, err := pack.Tombstones(ctx, l.cfg.Archive)
+	if err != nil || len(tombstones) == 0 {
+		return nil, err
+	}
+	if err := l.ledger.Linearize(); err != nil {
+		return nil, fmt.Errorf("%w: %w", store.ErrBehind, err)
+	}
+	later := l.store.Removals().Between(rev, math.MaxUint64)
+	if len(later) == 0 {
+		l.sighted = sighting{}
+		return tombstones, nil
+	}
+	if l.sighted.rev <= rev { // Removals may come so often that some is always unpurged.
+		due = l.sighted.tombstones
+		l.sighted = sighting{tombstones, later[len(later)-1].Rev}
+	}
+	return due, nil
 }
 
 // purgedByAll lowers a revision to the last that every other replica has purged, but for any pack that is lost or locked.
