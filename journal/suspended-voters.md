@@ -33,7 +33,7 @@ Only the last was built. The others were reasoned about.
 - **A reinstatement binds when it is applied, and any log that has it unapplied makes a start wait for all.** The active voters commit it, so one good disk among them always shows it.
 - **A suspended voter may lead,** on a quorum of the others' votes. It can have been reinstated and hold entries that no other good disk has, while nobody knows that the reinstatement was committed.
 - **Any replica's word keeps a voter active.** Otherwise one cut link to the leader would make the leader's death stop the ledger.
-- **A dead process is suspended in 200 ms, and a silent one in 4 s.** Suspending a dead one costs next to nothing, since its start needs a working majority anyway. One that is only cut off could have stood in at once.
+- **A dead process is suspended in 200 ms, and a silent one in [3 s](#three-seconds).** Suspending a dead one costs next to nothing, since its start needs a working majority anyway. One that is only cut off could have stood in at once.
 
 Spares used to take the dead replica's vote by removing it for the hours of the copy, and adding it again if it returned. It now stays suspended until the spare has caught up.
 
@@ -69,6 +69,21 @@ and the end of the epoch is what prevents a second verdict then.
 
 **A suspended leader could commit though no round had heard it.** The fixes in the table above only helped the news of a restart to reach it. They are gone:
 [such a leader now commits nothing](suspended-leader.md).
+
+## Three seconds
+
+A silent voter was first suspended after 4 s. A tester's script (a model's) cuts the power of the leader's machine, and restarts another replica 4 s later. The ledger then waited for the dead one, in 5 runs of 5.
+The script was written for nodes that are enrolled and never run, but those had no part in it. In the run that was traced, the restart came about 4.1 s after the loss, and the log had no suspension.
+The silence counts from the last replica's word that it has seen the voter, which is given for 0.3 s, and then the rest must pass their trial. So 4 s were about 4.4.
+
+| Option | Outcome |
+|---|---|
+| Count from the sighting, and not from the word of it | Not built. It saves 0.3 s, which leaves no slack at 4 s, and an answer would have to carry ages |
+| Take the coordinators' silence in the same zone for death | Not built. It is a second detector |
+| **3 s** | Built. No rule of safety uses the time |
+
+It only moves the limit: a restart within about 3.4 s of the loss still waits. The cost is that a voter which is cut off for between 3.4 and 4.4 s is now suspended, and so cannot stand in for another that dies before it is back.
+A disk that finishes no write for that long is suspended too.
 
 ## Results
 

@@ -16,3 +16,7 @@ own last pack. So once the log had been packed during one wait, as an erasure ha
 **Left.** The first report also had a bucket that failed half of the time, and a new leader every 5 s. That was not run again. A leader that packs entries which it could not ship still leaves a gap until its next base.
 
 **Test.** `TestTheBackupKeepsUpThroughRestartsInARow`, which lacked every verdict after the second restart.
+
+**Why what is left is outside the fault model.** A verdict is saved by a majority of the replicas, and the backup has no part in that. A late backup loses one only if most replicas lose their disks too.
+No erasure or revocation is answered before the bucket has its list. No rule could bound the lag while the bucket fails, short of stopping every check, and `RegioncheckBackupLate` reports it.
+To hold packing back until the log is shipped would close the gap sooner, but an erasure would then stay on the disks for as long as the bucket is down. That was not built.

@@ -1,17 +1,27 @@
-# A follower of 0.7.0 could be counted for entries that it lacks (fixed, but for two cases)
+# A follower of 0.7.0 was counted for entries that it lacked
 
-**Found by** a tester (a model), by reading. It was in no release, and no run has shown it.
+**Found by** a tester (a model), by reading. A developer (a model) then showed it in the simulation.
 
-**How it would show.** An operator forces the ledger in the middle of an upgrade. A follower of 0.7.0 has committed entries that the force gave up. The new leader counts it for its own entries of those indexes,
-and may return a verdict that no majority has.
+**How it showed.** An operator forces the ledger in the middle of an upgrade. A follower of 0.7.0 was left out, still runs, and has committed 30 entries that the force gave up.
+The new leader counts it for its own entries of those indexes. It committed 29 that were on its disk alone.
 
-**Cause.** [Probes became empty](../streams.md), and Raft answers one from before its commit index with that index. a89d8c3a cured that in the follower, so only in this release.
+**Cause.** Raft answers an append from before its commit index with that index, and compares nothing. [Probes became empty](../streams.md), so 0.7.0's own check of an append's entries had nothing to look at.
+a89d8c3a cured that in the follower, so only in this release.
 
-**Fix.** Before cluster version 4 a probe carries the next entry. Raft's search stops where the logs part, so that entry shows the conflict, as 0.7.0's probes did. It costs one read in the leader's turn for each such probe.
+**First fix.** Before cluster version 4 a probe carried the next entry. A second reader, a model, saw that 0.7.0 compares only entries that it has applied, and that the leader may be unable to read that entry.
+The first of those is the case that the simulation showed with this fix in place. The fix is deleted.
 
-**Left.** If the leader has packed that entry, or finds it damaged, the probe is still empty. Otherwise a follower that is far behind would never be offered a copy.
-The leader refuses a follower whose last applied entry differs from its own, so this also needs that follower to have applied more than the leader has.
+**Fix.** Before cluster version 4 the leader believes an acknowledgement of its own term's entries only if the follower has said, in that term, where its log ends, and that end is in the leader's log or before the acknowledged entry.
+A follower with a wrong committed entry can never pass that. Every greeting and answer of 0.7.0 already has the end. `consensus/repeated.go` has the argument.
 
-**Test.** `TestAProbeHasAnEntryWhileAFollowerMayBeOfTheLastRelease` checks the probe. None plays a force with a real follower of 0.7.0, and nobody else has read this fix.
+| Not chosen | Why not |
+|---|---|
+| Refuse a force until the upgrade is finished | A ledger that needs a force cannot finish it |
+| Count no follower of 0.7.0 after a force | The majority that was forced may need it |
+| Probe again at the acknowledged index | A late answer to the first probe looks the same |
 
-A second reader, a model, found the other case by reading. 0.7.0 compares only entries that it has applied, so one that it has merely committed shows it no conflict. Two replicas of 0.7.0 have that gap too.
+**Cost.** Until `upgrade finish`, a follower that did not vote for a new leader, or whose tail is replaced, counts up to a heartbeat and a round trip later. There is none after that.
+
+**Left.** A leader that itself runs 0.7.0 has that release's gap, for entries that a follower of 0.7.0 has committed and not applied. The runbook says to switch off the replicas that a force leaves out.
+
+**Tests.** `TestAFollowerOfTheLastReleaseDoesNotCountForWhatAForceGaveUp` and `TestRandomFaultsAndForcesInMidUpgrade`. Their followers are this release's, with its comparison turned off. None plays a force with 0.7.0's program.

@@ -34,4 +34,10 @@ A deleted segment leaves a tombstone in the bucket until such a wait has ended, 
   The last listing now also visits each pack that is not yet archived or has more than one version.
   Its first form excused a locked version whenever any later erasure waited for a lock, and so said "purged" too soon. A second reader (a model) showed that. It now excuses only a version that is clean of the listed removals.
 
+**A tombstone could go too soon.** The known issues listed the late slice for a while after its fix. A developer (a model) who set out to delete that row found that it was still true in another way.
+The first replica to purge an expiry leaves the tombstone, and any wait that began after that deleted it. But another replica could still be repeating the put of a slice, since the client repeats one without asking the fence.
+That replica found no head, and so left no tombstone of its own. If it then restarted, and the slice landed, it stayed for good. The test showed that in 12 runs of 12.
+A wait now takes only the tombstones of removals that every replica had purged when it began. To take them only while no removal is unpurged would keep them for ever in a busy cluster, so the leader remembers one listing until its removals are purged.
+The tests are `TestATombstoneOutlastsTheUploadsOfTheLastReplicaToPurge` and `TestTombstonesAreDeletedThoughSomeRemovalIsAlwaysUnpurged`.
+
 **Tests.** `TestAnErasureIsPurgedOnlyOnceNoLateUploadCanUndoIt`, `TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged`, `TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts` and `TestAnErasureIsNotPurgedBeforeItsLastListing`. The rest are in `internal/ledger/store/purge_late_test.go`.
