@@ -142,3 +142,8 @@ Only runs in turn on the same machines can tell which it was, and 32 cores do no
 - The newer build confirmed two points fewer than d28a2702. It also carried more answers, 2.3% of verdicts against 0.8, and a verifier that is behind now makes two probes. One run cannot tell that from the hosts.
 - The wait is mostly in submitting: 70 ms of the middle check's 119, of which the save has 35, the liveness check 11 and the judge 7. A commit took 17 ms, where the zones are 10 apart.
 - The cluster took 32 core-hours, and was given back.
+
+## For 0.8.0: a thousand verifiers, the faults and many tenants
+
+No build of 0.8.0 has run with 1,000 verifiers at 18,000 a second, through the four faults at that rate, or with 200 tenants and a regulator's feeds. Does any of them show a fault of the product, while there is time to mend it?
+32 cores hold a quarter of that rate. The smallest set has 29 machines and five spares, and `many-tenants` is played at 0.18 of its rate to fit it.

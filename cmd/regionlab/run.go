@@ -115,6 +115,7 @@ func hostFlags(cmd *cobra.Command) func() (run.Options, error) {
 	flags.StringVar(&options.Data, "data", "", "`folder` on the disk that the nodes should use (default: --out)")
 	flags.BoolVar(&options.KeepData, "keep-data", false, "leave the nodes' credentials and data behind")
 	flags.BoolVar(&options.Profile, "profile", false, "at the peak, take CPU profiles of the lab and of the busiest node of each role")
+	flags.BoolVar(&options.Metrics, "metrics", false, "record the coordinators' and replicas' metrics once a second")
 	flags.BoolVar(&options.SingleAsks, "single-asks", false, "give each ask its own request, as a tenant that uses no client library does")
 	flags.BoolVar(&options.Unbatched, "unbatched", false, "give each submission its own request, as provers that submit for themselves do")
 	flags.StringVar(&options.Window, "window", "", "the replicas' window, such as 256MiB; at a peak they pack once the log is eight times this `size`")

@@ -127,7 +127,7 @@ func faultsDone(t *testing.T, dir string) []string {
 
 func TestSmoke(t *testing.T) {
 	out := results(t)
-	run := regionlab(t, "run", "../../scenarios/smoke.json", slowed, "--out", out, "--profile")
+	run := regionlab(t, "run", "../../scenarios/smoke.json", slowed, "--out", out, "--profile", "--metrics")
 	var summary string
 	stalls := labtest.StallsDuring(t, func() { summary = succeed(t, run) })
 	assert.Regexp(t, `\nRESULT ok .* cheaters_confirmed=0 .*\n$`, summary)
@@ -139,7 +139,7 @@ func TestSmoke(t *testing.T) {
 	require.Greater(t, len(audit), len(checks)*8/10)
 	assert.NotEmpty(t, audit[0].Token)
 	assert.NotEmpty(t, readLines[api.JWKS](t, out, "keys.json")[0].Keys)
-	for _, name := range []string{"report.json", "inflation.svg", "logs/den-1.log", "profiles/coordinator.pprof", "profiles/lab.pprof"} {
+	for _, name := range []string{"report.json", "inflation.svg", "logs/den-1.log", "profiles/coordinator.pprof", "profiles/lab.pprof", "metrics/replica-1.txt.gz"} {
 		assert.FileExists(t, filepath.Join(out, name))
 	}
 }
@@ -222,6 +222,13 @@ func TestARunWithChoresIsCheckedAsItGoes(t *testing.T) {
 	assert.Contains(t, summary, "tenants that fared worst")
 	assert.Contains(t, summary, "verdicts not yet read from the feed")
 	assert.Regexp(t, `erasures so far[ 0]+[1-9]`, summary)
+}
+
+func TestARegulatorFollowsEveryTenantThroughAFault(t *testing.T) {
+	scenario := writeFile(t, `{"seconds": 3, "coordinators": 2, "replicas": 1, "verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"],
+		"regulator": "US-CO", "faults": [{"at": 1, "do": "kill", "who": "coordinator:1", "for": 1}],
+		"load": [{"tenant": "book", "tenants": 3, "rate": [[0, 60]], "regions": {"US-CO": 3, "US-AZ": 1}}]}`)
+	assert.Contains(t, succeed(t, regionlab(t, "run", scenario, slowed, "--out", results(t))), "until the regulator read it")
 }
 
 func TestExitCodes(t *testing.T) {

@@ -70,14 +70,14 @@ func addTenants(ctx context.Context, admin *operator.Client, tenants []string) (
 	return keys, err
 }
 
-// NewKeyClient returns a client with a new API key of a tenant. The caller must close it.
-func (in *Installation) NewKeyClient(ctx context.Context, tenant string, scopes []api.Scope) (*client.Client, error) {
+// NewKeyClient returns a client with a new API key of a tenant, which is held to any regions. The caller must close it.
+func (in *Installation) NewKeyClient(ctx context.Context, tenant string, scopes []api.Scope, regions ...string) (*client.Client, error) {
 	admin, err := in.Client(in.AdminKey)
 	if err != nil {
 		return nil, err
 	}
 	defer admin.Close()
-	key, err := operator.For(admin).CreateAPIKey(ctx, api.NewAPIKey{Tenant: tenant, Scopes: scopes, Label: "lab"})
+	key, err := operator.For(admin).CreateAPIKey(ctx, api.NewAPIKey{Tenant: tenant, Scopes: scopes, Regions: regions, Label: "lab"})
 	if err != nil {
 		return nil, err
 	}

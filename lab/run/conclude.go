@@ -34,13 +34,14 @@ const (
 	trialText, trialPicture = "-trial.txt", "-trial.svg"
 	logsDir                 = "logs"
 	profilesDir             = "profiles"
+	metricsDir              = "metrics"
 )
 
 // clearResults removes what an earlier run left in a folder, which could pass for this one's.
 func clearResults(dir string) error {
 	for _, pattern := range []string{
 		historyFile, auditFile, faultsFile, fleetFile, keysFile, reportFile, summaryFile, plotFile,
-		"*" + trialText, "*" + trialPicture, logsDir + "/*.log", profilesDir + "/*.pprof",
+		"*" + trialText, "*" + trialPicture, logsDir + "/*.log", profilesDir + "/*.pprof", metricsDir + "/*.txt.gz",
 	} {
 		names, _ := fs.Glob(os.DirFS(dir), pattern) // The patterns are well formed.
 		for _, name := range names {

@@ -41,6 +41,8 @@ type Options struct {
 	KeepData bool
 	// Profile takes CPU profiles at the peak.
 	Profile bool
+	// Metrics records those of the coordinators and replicas once a second.
+	Metrics bool
 	// Unbatched and SingleAsks are those of load.Config.
 	Unbatched, SingleAsks bool
 	// Window and Archive are the replicas' flags, or empty.
@@ -236,6 +238,13 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	for _, n := range h.cluster.Nodes() {
 		if n.Role == scenario.Replica && h.PackEvery > 0 {
 			watchers.Go(func() { h.alternatePacking(ctx, start, n.Name) })
+		}
+		if n.Role != scenario.Verifier && h.Metrics {
+			watchers.Go(func() {
+				if err := h.recordMetrics(ctx, start, n.Name); err != nil {
+					h.say("no metrics of %s: %v", n.Name, err)
+				}
+			})
 		}
 	}
 	if h.Profile {

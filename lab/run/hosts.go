@@ -97,8 +97,8 @@ func (p *Plan) Place(list string, firstPort int) error {
 	for _, h := range hosts {
 		p.Hosts = append(p.Hosts, Host{Name: h.name, Load: slices.Contains(h.roles, loadRole)})
 	}
-	// The first host plays any greedy tenant or chores, which would slow its provers.
-	p.Hosts[0].Load = p.Scenario.Greedy == nil && p.Scenario.Chores == nil || len(p.loadHosts()) == 1
+	// The first host plays any greedy tenant, chores or regulator, which would slow its provers.
+	p.Hosts[0].Load = p.Scenario.Greedy == nil && p.Scenario.Chores == nil && p.Scenario.Regulator == "" || len(p.loadHosts()) == 1
 	return p.checkCuts()
 }
 

@@ -177,6 +177,11 @@ func (in *inspection) take(r round) error {
 	if in.chores != nil {
 		in.chores.Offer(settled)
 	}
+	for i := range r.Verdicts {
+		if f := in.feeds[r.Verdicts[i].Tenant]; f != nil {
+			f.Compare(&r.Verdicts[i])
+		}
+	}
 	if in.keepLines {
 		return errors.Join(appendLines(in, historyFile, r.checks), appendLines(in, auditFile, r.Lines))
 	}
@@ -221,6 +226,9 @@ func (in *inspection) reread(ctx context.Context) {
 func (in *inspection) finish(ctx context.Context, all account) error {
 	err := in.take(round{Log: in.readLogs(func(r *auditor.Reader) (auditor.Log, error) { return r.ReadRest(ctx) })})
 	in.tally.Add(in.checker.Finish(in.reads, all.skewMs()))
+	for _, f := range in.feeds {
+		f.Finish()
+	}
 	in.say("judging the newest verdicts again")
 	parallel.AtMost(logsAtOnce, in.readers, func(i int, _ **auditor.Reader) {
 		r := in.readers[i]

@@ -20,6 +20,7 @@ import (
 	"regioncheck/lab/run/auditor"
 	"regioncheck/lab/run/bulletin"
 	"regioncheck/lab/run/chores"
+	"regioncheck/lab/run/regulator"
 	"regioncheck/lab/run/report"
 )
 
@@ -55,8 +56,9 @@ type leader struct {
 	reads    []history.Read
 	apiKeys  map[string]string
 	acts     []report.Act
-	chores   *chores.Tenant // nil unless the scenario has some
-	lost     sync.Map       // the names of the hosts that have not answered
+	chores   *chores.Tenant             // nil unless the scenario has some
+	feeds    map[string]*regulator.Feed // by tenant, if the scenario has a regulator
+	lost     sync.Map                   // the names of the hosts that have not answered
 
 	accounts   account // of all hosts
 	inspection *inspection
@@ -75,6 +77,9 @@ func (l *leader) lead(ctx context.Context) (*report.Report, error) {
 	if l.chores != nil {
 		l.chores.Client.Close()
 	}
+	for _, f := range l.feeds {
+		f.Client.Close()
+	}
 	l.close()
 	if err != nil {
 		return nil, err
@@ -92,7 +97,7 @@ func (l *leader) conduct(ctx context.Context) error {
 	if err := l.welcome(ctx); err != nil {
 		return err
 	}
-	if err := l.prepareChores(ctx); err != nil {
+	if err := errors.Join(l.prepareChores(ctx), l.openFeeds(ctx)); err != nil {
 		return err
 	}
 	var start time.Time
@@ -119,6 +124,9 @@ func (l *leader) conduct(ctx context.Context) error {
 	if l.chores != nil {
 		playing.Go(func() error { return l.inspection.drain(playingCtx) })
 		playing.Go(func() error { l.result.Chores = l.chores.Do(playingCtx, start, l.Scenario.Seconds); return nil })
+	}
+	if l.feeds != nil {
+		playing.Go(func() error { return l.followFeeds(playingCtx) })
 	}
 	if err := playing.Wait(); err != nil {
 		return err

@@ -64,6 +64,7 @@ type Report struct {
 	Machines     []Machine   `json:"machines"`
 	Inflation    Inflation   `json:"inflation"`
 	ProxiesLate  Spread      `json:"peak_proxies_late"`
+	FeedAges     Spread      `json:"feed_ages,omitzero"`
 	Timeline     []Second    `json:"timeline"`
 	SkewMs       Ms          `json:"clock_skew_ms"`
 }
@@ -78,12 +79,14 @@ type Readings struct {
 	Machines []Machine
 	// ProxiesLate is a sample of the proxies' lateness at the peak.
 	ProxiesLate []time.Duration
+	// FeedAges has the age of each verdict when the regulator read it.
+	FeedAges []time.Duration
 }
 
 // NewReadings returns empty ones.
 func NewReadings() Readings { return Readings{Usage: Usage{}, Memory: Memory{}, Stages: StageCounts{}} }
 
-// Add counts in another host's, which does no chores.
+// Add counts in another host's, which does no chores and reads no feeds.
 func (r *Readings) Add(theirs *Readings) {
 	for role, samples := range theirs.Usage {
 		for second, sample := range samples {
@@ -164,10 +167,14 @@ func (t *Tally) Finish(readings *Readings) *Report {
 	t.measurePacking(readings.Packing)
 	t.measureSpans(readings)
 	r.Stages, r.Machines = readings.Stages.Times(), readings.Machines
-	var late times
-	for _, d := range readings.ProxiesLate {
-		late.add(history.Ms(d))
-	}
-	r.ProxiesLate = late.spread()
+	r.ProxiesLate, r.FeedAges = spreadOf(readings.ProxiesLate), spreadOf(readings.FeedAges)
 	return r
+}
+
+func spreadOf(durations []time.Duration) Spread {
+	var all times
+	for _, d := range durations {
+		all.add(history.Ms(d))
+	}
+	return all.spread()
 }

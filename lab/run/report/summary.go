@@ -113,6 +113,7 @@ func (r *Report) printTimes(row printer) {
 		line("  at the peak, outside faults", r.Waits.OutsideFaults)
 		line("    over flight time", r.Waits.OutsideFaultsOverFlight)
 	}
+	line("from saving until the regulator read it", r.FeedAges)
 	line("wait for a retry-later", r.RetryLater.Wait)
 	line("  its Retry-After", r.RetryLater.After)
 	line("measured less injected round trip", r.Inflation.Total)

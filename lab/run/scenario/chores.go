@@ -22,8 +22,8 @@ func (s *Scenario) CheckChores() error {
 		return errors.New("chores.tenant must be the tenant of a stream")
 	case c.EraseEvery < 1 || c.EraseEvery > maxSeconds:
 		return fmt.Errorf("chores.erase_every must be from 1 to %d seconds", maxSeconds)
-	case len(s.Faults) > 0 || s.Greedy != nil:
-		return errors.New("a scenario with chores is checked while it runs, and so can have no faults and no greedy tenant")
+	case len(s.Faults) > 0 || s.Greedy != nil || s.Regulator != "":
+		return errors.New("a scenario with chores is checked while it runs, and so can have no faults, greedy tenant or regulator")
 	}
 	return nil
 }

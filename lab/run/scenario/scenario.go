@@ -31,6 +31,7 @@ type Scenario struct {
 	Zones           Zones    `json:"zones,omitempty"`
 	Greedy          *Greedy  `json:"greedy,omitzero"`
 	Chores          *Chores  `json:"chores,omitzero"`
+	Regulator       string   `json:"regulator,omitzero"`
 	Load            []Stream `json:"load"`
 	Faults          []Fault  `json:"faults,omitempty"`
 }
