@@ -147,3 +147,18 @@ Only runs in turn on the same machines can tell which it was, and 32 cores do no
 
 No build of 0.8.0 has run with 1,000 verifiers at 18,000 a second, through the four faults at that rate, or with 200 tenants and a regulator's feeds. Does any of them show a fault of the product, while there is time to mend it?
 32 cores hold a quarter of that rate. The smallest set has 29 machines and five spares, and `many-tenants` is played at 0.18 of its rate to fit it.
+
+93ceb6d5 ran **once each,** with profiles on and six coordinators. The gauge's median was 1,949, and hosts took 7% of it. All four promises held, and no cheater passed.
+
+| At 18,000 a second | `three-sites-faults` | `three-sites --fleet thousand` | `many-tenants --scale 0.18` |
+|---|---|---|---|
+| Missed in a million | 6 | 47 | 8 |
+| p50 and p99 at the peak, ms | 98, 339 | 96, 218 | 125, 505 |
+| Confirmed, % of the provable | 98.0 | 95.7 | 97.4 |
+| Cores of coordinators and replicas | 13.0 | 15.6 | 18.3 |
+| Longest pause, ms | 294 | | 278 |
+
+- The regulator got each of its 71,028 verdicts once and in order, typically 353 ms after it was saved. But the p99 was 13.7 s, about the length of the cut. A request that is at a coordinator when that is cut off has 15 s before the client tries another.
+- Judging 200 tenants' exports again took 262 s, and the run after it was cut off and played again. An export fetches each verifier's listing by itself, which probably explains its 20 s for 400 of them. The lab now makes 100 exports at once.
+- The first rehearsal on loopback never ended. Three coordinators had a sixth of a core each, and each held about 5,000 connections, whose handshakes timed out and were begun again for three minutes. With 15 tenants in place of 199 it passed. The machines showed nothing like it, and it was not examined further.
+- The cluster took 71 core-hours, and was given back.

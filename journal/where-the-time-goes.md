@@ -157,3 +157,8 @@ Only the whole run has the leap, the ledger and the busiest verifiers at their r
 1. **The first limit is the product's control of overload, and no resource.** Replicas were over half idle, and the median coordinator 42%. The ledger's driver [misses 6,000 to 47,000](ledger-on-machines.md#eighth-set-in-turn-with-070-again) through the same fault, so it lacks something of the whole, such as 21 callers that stall, or clients that repeat and hedge.
 2. **Starved stations.** Hosts took 52 and 57% of two, and the lab's queue was 1.4 s at p99. Over 1% were missed before the leap, so this draw could not have shown 100 in a million.
 3. **Coordinators** take 50 cores with 21 of them. The [driver's 316 µs](coordinator-roofline.md) would give 32.
+
+## The fourth question
+
+Does the herd hold now that a budget climbs when its queue does not come, and a backlog of saves is no longer repeated? If not, what do the budgets, the windows and the followers do in each second?
+The last collapse showed only in the whole run, so this one has the same 61 machines and seven spares, and `--metrics`.

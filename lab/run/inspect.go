@@ -30,6 +30,8 @@ const (
 	mostReread = 1000
 	// logsAtOnce is how many tenants' logs are read at once.
 	logsAtOnce = 16
+	// exportsAtOnce is more, since a small tenant's export mostly waits for its verifiers' listings, one after another.
+	exportsAtOnce = 100
 	// sayEvery is how many seconds of history are checked between two lines of progress.
 	sayEvery = 60
 )
@@ -230,7 +232,7 @@ func (in *inspection) finish(ctx context.Context, all account) error {
 		f.Finish()
 	}
 	in.say("judging the newest verdicts again")
-	parallel.AtMost(logsAtOnce, in.readers, func(i int, _ **auditor.Reader) {
+	parallel.AtMost(exportsAtOnce, in.readers, func(i int, _ **auditor.Reader) {
 		r := in.readers[i]
 		rejudged, err := r.Rejudge(ctx, in.install.AuditKey, in.Out)
 		in.rejudged.Add(int64(rejudged))
