@@ -3,7 +3,6 @@ package credit
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -14,7 +13,7 @@ const ms = time.Millisecond
 type Kind struct {
 	// Step is the time between a user's claims.
 	Step time.Duration
-	// A budget holds the queue at Short, and a rush is limited from there. Any other load is limited once a queue of Long has
+	// A rush is limited from a queue of Short, and held there. Any other load is limited once a queue of Long has
 	// stood for patience, or is growing past longest.
 	Short, Long, longest, patience time.Duration
 	// leastAsks is how many asks a piece of served work stands for at least.
@@ -55,8 +54,6 @@ const (
 	climb = 1.5
 	// For waryFor after that, a short queue that never empties in relapseIn brings it back.
 	waryFor, relapseIn = 10 * time.Second, 1500 * ms
-	// A budget may begin by aiming at a queue that is longer by mostSlack. That shrinks while asks are refused, so many times slower than time passes.
-	mostSlack, slackSlowness = 500 * ms, 3
 	// The service has followed a cut once it is down to this share, which is more than noise.
 	followedTo = 0.75
 	// The usual wait follows a rise so many times slower than time passes.
@@ -66,7 +63,7 @@ const (
 // A Bank turns the claims on one resource into grants. It is not safe for concurrent use.
 //
 // It counts the queue: the open work over the rate of service, less the floor, which is what work takes with no queue.
-// A budget is that rate, corrected so as to bring the queue to Short. So it follows the service wherever that goes.
+// A budget is that rate, corrected so as to bring the queue to an aim. So it follows the service wherever that goes.
 type Bank struct {
 	Kind
 	// Overflowing is set while the resource knows that it is full. A wait is then a queue for certain.
@@ -82,25 +79,26 @@ type Bank struct {
 
 	service  service
 	capacity float64 // the most work a second that it has lately served, or what it served to a queue since
+	best     float64 // the most that it has lately kept up for lumpySteps
 	// usual is the wait before any recent rise, and rises counts the steps of that rise.
 	queue, floor, usual time.Duration
 	rises               int
+	// aim is the queue that a budget holds, or slack while that is longer. The queue has been over half of aim for queuedSteps.
+	aim, slack  time.Duration
+	queuedSteps int
 	// stood is how long a long queue has not been going away, and fitted how long the demand has been within the budget.
 	stood, fitted time.Duration
 	// roomy is how long a limit has had no queue behind it.
 	roomy time.Duration
-	// lingered is how long every wait has been over Short, since the last limit. That counts until waryUntil.
-	lingered, waryUntil time.Duration
-	slack               time.Duration // how much longer than Short the queue may be for now
-	slackFor            float64       // the capacity before that
-	cut                 cut
-	recovery            recovery
-	drain               drain
-	limited             bool
-	rule                Rule
-	burst               burst
-	forecast            forecast
-	budget              float64 // asks a second, or 0 for no limit
+	// lingered is how long every wait has been Short over lowest, the least since the demand began to fit. That counts until waryUntil.
+	lingered, lowest, waryUntil time.Duration
+	cut                         cut
+	drain                       drain
+	limited                     bool
+	rule                        Rule
+	burst                       burst
+	forecast                    forecast
+	budget                      float64 // asks a second, or 0 for no limit
 }
 
 // A cut is a time in which the budget is below the service, so that the wait must fall.
@@ -146,7 +144,7 @@ func (b *Bank) resume(now time.Duration, first Claim) {
 	floor := cmp.Or(first.floor, b.Long)
 	*b = Bank{
 		Kind: b.Kind, Overflowing: b.Overflowing, Shared: b.Shared, CheckCost: b.CheckCost, claims: b.claims, steppedAt: now - b.Step, usual: b.usual,
-		capacity: first.capacity, floor: floor, limited: first.limited, rule: first.rule,
+		capacity: first.capacity, best: first.capacity, aim: b.Short, floor: floor, limited: first.limited, rule: first.rule,
 		forecast: forecast{ahead: first.ceiling > 0, ceiling: first.ceiling, debt: first.debt},
 	}
 	if first.ceiling > 0 {
@@ -158,23 +156,18 @@ func (b *Bank) step(now, elapsed time.Duration) {
 	before := b.all.Wait
 	b.all = b.together()
 	b.service.note(b.all.Served, elapsed, int(elapsed/b.Step), b.Overflowing)
-	if b.busy() { // A mean counts then, since the highest of many readings would be too high.
-		b.capacity = max(b.capacity, b.service.rate/rush)
-	} else {
-		b.capacity = max(b.capacity*math.Exp2(-elapsed.Minutes()), b.service.rate)
-	}
+	b.raiseCapacity(elapsed)
 	b.count(elapsed, before)
+	b.takeAim(elapsed)
 	rule := b.full()
 	if rule != NoLimit && !b.limited {
-		b.rule = rule
-		b.limit(now)
+		b.limit(now, rule)
 	}
-	b.tighten(elapsed)
-	b.watchStall(now, elapsed)
 	if b.watchDrain(now, elapsed); !b.drain.open() {
-		b.watchCut(now, elapsed)
+		b.watchCut(now)
+		b.lowerCapacity(elapsed)
 	}
-	if b.roomy += elapsed; !b.limited || b.busy() || b.Overflowing || max(b.queue, b.all.Backlog) > b.Short {
+	if b.roomy += elapsed; !b.limited || b.busy() || b.Overflowing || b.all.Backlog > b.Short || !b.hopeful() && b.queue > b.Short {
 		b.roomy = 0
 	}
 	b.budget = b.steer(now)
@@ -184,20 +177,13 @@ func (b *Bank) step(now, elapsed time.Duration) {
 
 // limit begins one. A load that fitted until its queue grew long may soon fit again, and that queue then goes with nothing refused.
 // So it is only kept from growing at first.
-func (b *Bank) limit(now time.Duration) {
-	b.limited, b.burst, b.slack = true, burst{now + b.delay(), b.capacity}, 0
-	if b.Shared && !b.Overflowing && b.all.Wait-b.floor > b.Long {
-		b.slack, b.slackFor = mostSlack, b.capacity
+func (b *Bank) limit(now time.Duration, rule Rule) {
+	b.limited, b.rule, b.burst, b.slack = true, rule, burst{now + b.delay(), b.capacity}, 0
+	if rule == Rush {
+		b.aim = b.Short
 	}
-}
-
-// tighten takes the slack away from a load that goes on being refused, or never would have fitted.
-func (b *Bank) tighten(elapsed time.Duration) {
-	switch {
-	case b.all.Demand > b.asks(steepRush*max(b.capacity, b.slackFor)):
-		b.slack = 0
-	case b.all.Demand > b.budget:
-		b.slack = max(b.slack-elapsed/slackSlowness, 0)
+	if b.Shared && !b.Overflowing && b.all.Wait-b.floor > b.Long {
+		b.slack = mostSlack
 	}
 }
 
@@ -270,9 +256,19 @@ func (b *Bank) count(elapsed, waitBefore time.Duration) {
 	}
 	b.floor = min(b.floor, wait)
 	b.usual += min(wait-b.usual, elapsed/usualSlowness)
+	pace := b.pace()
+	if b.limited && b.Shared && wait-b.floor > b.Long { // The capacity may not have followed a fall yet.
+		pace = min(pace, max(b.service.rate, b.service.mean(lumpySteps)))
+	}
 	// Jitter holds work open too, and the rate lags behind a leap. So no queue counts for much more than has been waited.
-	b.queue = max(min(timeFor(b.all.Open, b.pace())-b.floor, 3*(wait-b.floor)), 0)
-	if b.lingered += elapsed; wait-b.floor < b.Short || b.limited {
+	b.queue = max(min(timeFor(b.all.Open, pace)-b.floor, 3*(wait-b.floor)), 0)
+	if b.queuedSteps++; b.queue < b.aim/2 {
+		b.queuedSteps = 0
+	}
+	if b.lowest = min(b.lowest, wait); b.limited && b.fitted == 0 {
+		b.lowest = wait
+	}
+	if b.lingered += elapsed; wait-b.lowest < b.Short || b.limited {
 		b.lingered = 0
 	}
 	if wait-b.floor < b.Short && b.forecast.dummies == 0 {
@@ -351,11 +347,11 @@ func (b *Bank) fallen() bool {
 }
 
 // busy reports whether a limit stands behind a queue, so that the resource serves all that it can.
-func (b *Bank) busy() bool { return b.limited && b.all.Wait-b.floor > b.Short/2 }
+func (b *Bank) busy() bool { return b.limited && b.all.Wait-b.floor > b.aim/2 }
 
-// watchCut learns from a cut. The service of a queue is the capacity. But if the queue does not shrink it was a delay, such as
-// that of a longer route, and the service has only followed the budget down.
-func (b *Bank) watchCut(now, elapsed time.Duration) {
+// watchCut learns from a cut. If the queue does not shrink it was a delay, such as that of a longer route, and the service has only
+// followed the budget down.
+func (b *Bank) watchCut(now time.Duration) {
 	c, wait, notch := &b.cut, b.all.Wait, b.Short/4
 	switch {
 	case !b.busy():
@@ -367,18 +363,15 @@ func (b *Bank) watchCut(now, elapsed time.Duration) {
 	case now-c.movedAt > b.delay()+wait-b.floor && b.capacity < followedTo*c.capacity:
 		b.floor, b.queue, b.capacity = min(c.low, wait), 0, max(b.capacity, c.capacity)
 	}
-	if b.busy() && b.service.steps[0] > 0 && now >= b.recovery.shownAt {
-		Smooth(&b.capacity, b.service.rate, elapsed, b.floor+rateSteps*b.Step)
-	}
 }
 
 // delay is the feedback delay: how long a change of the budget takes to show in the queue.
 func (b *Bank) delay() time.Duration { return b.all.Lag + b.floor + 3*b.Step }
 
-// steer returns the budget that brings the queue to Short in two feedback delays. Faster would overshoot.
+// steer returns the budget that brings the queue to its aim in two feedback delays. Faster would overshoot.
 // If no queue has come by then, the capacity is out of date, and that step of a few percent would need many seconds to find it.
 func (b *Bank) steer(now time.Duration) float64 {
-	work := b.pace() * (1 + float64(b.Short+b.slack-b.queue)/float64(2*b.delay()))
+	work := b.pace() * (1 + float64(max(b.aim, b.slack)-b.queue)/float64(2*b.delay()))
 	switch {
 	case now < b.drain.cutUntil:
 		work = min(work, (1-drainDepth)*b.pace())
@@ -398,7 +391,7 @@ func (b *Bank) asks(work float64) float64 {
 }
 
 func (b *Bank) grant(claim Claim) Grant {
-	g := Grant{Capacity: max(b.capacity, b.recovery.capacity), Wait: b.all.Wait, Floor: b.floor, Overflowing: b.Overflowing}
+	g := Grant{Capacity: max(b.capacity, b.best), Wait: b.all.Wait, Floor: b.floor, Overflowing: b.Overflowing}
 	g.ceiling, g.debt = b.forecast.ceiling, b.forecast.debt
 	g.Dummies = b.forecast.dummies * min(claim.Demand/max(b.all.Demand, 1), 1)
 	if budget := stricter(b.budget, b.foreseen()); budget > 0 {

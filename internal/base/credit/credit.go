@@ -58,7 +58,7 @@ type Grant struct {
 	Prompt float64
 	// Assured is what modest tenants share, in asks a second, while the budget is cut to work off the others' queue.
 	Assured float64
-	// Capacity is the work a second that the whole resource is known to serve, or served before a stall whose backlog remains.
+	// Capacity is the work a second that the whole resource has lately been known to serve.
 	Capacity float64
 	// Dummies is how many the user is to send in a second, so that the resource shows what it can serve.
 	Dummies float64

@@ -47,7 +47,7 @@ func (b *Bank) foresee(now, elapsed time.Duration) {
 	}
 	known := cmp.Or(f.ceiling, b.capacity)
 	f.debt = min(max(f.debt+(all.Taken*all.submitting()-known)*elapsed.Seconds(), 0), max(all.Out, 0))
-	most := max(leastOut, known*aheadBy.Seconds())
+	most := max(leastOut, cmp.Or(f.ceiling, b.best)*aheadBy.Seconds())
 	if f.ahead { // Or each submission would make room for an ask.
 		most /= 2
 	}
@@ -108,7 +108,7 @@ func (b *Bank) foreseen() float64 {
 	switch {
 	case f.ahead && f.ceiling > 0:
 		checks = mostShare*f.ceiling - f.debt/repayIn.Seconds()
-	case b.Kind == Ledger && all.Out > max(blindOut, b.capacity*blindFor.Seconds()):
+	case b.Kind == Ledger && all.Out > max(blindOut, b.best*blindFor.Seconds()):
 		checks = blindRise*b.capacity + leastRush
 	default:
 		return 0
