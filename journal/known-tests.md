@@ -32,3 +32,4 @@ These keep their †. All tries were in fake time with three replicas, unless th
 | Retry-later for 30 s after a thin link was mended | 36 runs: the leader's, the followers' or all links at 5 to 150 KB/s, for 3 to 25 s, with three clients | All saved again within 2.7 s. This rig has no admission, and no kernel that backs off |
 | Reads get retry-later for minutes, with an archive and starved cores | 64 callers, look-ups of 0.75 to 1.2 s, and every spare core held in steps of 120 to 400 ms | They got at least 83% of the answers that 16 places have room for. So it is not the look-ups' line. [The throttle](bugs/lookups-behind-polite-work.md) is the likelier cause, and has its test |
 | Elections, with heavy reads on a full link and starved cores | All traffic held for 100 to 400 ms at a time, for two thirds of the time | One election in four runs with reads, and none in four without. That is too rare for a test, and a held link is no starved core |
+| The same | [The first sighting's recipe](bugs/full-link-on-starved-cores.md) in real time: three copies of the test on each core, under the race detector | It is still there: 20 of 24 clusters failed. With half as many clusters none of 12 did. That depends on the machine's speed, so it is no test for CI |

@@ -27,6 +27,6 @@ Without the detector, the test passed in one run in which it was stopped for 300
 It failed once there too, beside the browsers' tests, with no read in the batches that it counts. The leader had reckoned its own saves at 239 ms and the others' at 1 ms, and handed the lead over.
 The new leader's first pages were probably sized for a free link again. In 15 more runs each, ten at once, neither 0.5.0 nor 0.5.1 failed, and both read about 200 verdicts. Neither the test nor the product was changed then. It failed again, and [is now fixed](large-pages-hold-up-a-full-link.md).
 
-Two late pings in a row now [lengthen the lease](capacity-falls.md#where-the-queue-stood). The three copies on a core were not run again.
+Two late pings in a row now [lengthen the lease](capacity-falls.md#where-the-queue-stood). For 0.8.0 the three copies on a core were run again, and 20 of their 24 clusters failed.
 
 It has no test that is expected to fail. One that stood in for starved cores with a pause of 1.5 s was deleted, since a second reader (a model) found that it also failed on a free link.
