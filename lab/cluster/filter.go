@@ -1,7 +1,8 @@
 package cluster
 
 // Where the ledger's links pass no proxy, a cut is a packet filter on the TCP sockets of the nodes at both ends. The lab
-// may set one without root, since the nodes are its children, and it ends with them. See journal/backends-side.md.
+// may set one since the nodes are its children, and it ends with them. New kernels also ask for CAP_NET_ADMIN.
+// See journal/backends-side.md.
 
 import (
 	"encoding/binary"

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/lab/run/scenario"
 )
 
@@ -34,6 +37,16 @@ func init() {
 }
 
 func TestACutOfADirectLedgerDropsItsPackets(t *testing.T) {
+	simtest.RunApart(t, "in a network of its own", cutADirectLedger)
+}
+
+func cutADirectLedger(t *testing.T) {
+	t.Helper()
+	spare, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	if errors.Is(errors.Join(new(filter).attach(spare), unix.Close(spare)), unix.EPERM) {
+		t.Skip("this host allows neither a filter on a TCP socket nor a network of the test's own")
+	}
 	layout := NewLayout(nil, 1, 3)
 	layout.Deal(scenario.Zones{{Name: "east"}, {Name: "west"}}, 0)
 	layout.DirectLedger()
