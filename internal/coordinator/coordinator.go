@@ -28,7 +28,7 @@ import (
 
 // Ledger is the part of a ledger.Client that a check needs.
 type Ledger interface {
-	Submit(proposals []ledger.Proposal, done func([]ledger.Result))
+	SubmitAwaited(proposals []ledger.Proposal, awaited func(int) time.Time, ended func([]int, []ledger.Result))
 	Find(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error)
 	FindOwed(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error)
 	Head(ctx context.Context, tenant string) (ledger.Head, error)

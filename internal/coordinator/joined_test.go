@@ -7,8 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/protocol/wire"
@@ -17,7 +19,8 @@ import (
 // lateReplies saves at once, erases the verdict, and replies a second later.
 type lateReplies struct{ *fakeLedger }
 
-func (l lateReplies) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+func (l lateReplies) SubmitAwaited(proposals []ledger.Proposal, _ func(int) time.Time, ended func([]int, []ledger.Result)) {
+	done := together(ended)
 	go func() {
 		results := l.save(proposals)
 		erased := results[0].Saved
@@ -46,7 +49,8 @@ func TestARepeatThatJoinsASaveSeesAnErasureThatCameFirst(t *testing.T) {
 // backlogged sends each save a second late, and has no time for look-ups.
 type backlogged struct{ *fakeLedger }
 
-func (l backlogged) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+func (l backlogged) SubmitAwaited(proposals []ledger.Proposal, _ func(int) time.Time, ended func([]int, []ledger.Result)) {
+	done := together(ended)
 	time.AfterFunc(time.Second, func() {
 		results := l.save(proposals)
 		results[0].Sent = time.Now()
@@ -75,8 +79,10 @@ func TestARepeatThatJoinsASaveBeforeItIsSentNeedsNoLookUp(t *testing.T) {
 // slowMarks is a client whose disk takes longer to keep a mark than a caller waits.
 type slowMarks struct{ *fakeLedger }
 
-func (l slowMarks) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
-	l.fakeLedger.Submit(proposals, func(results []ledger.Result) { time.AfterFunc(2*time.Second, func() { done(results) }) })
+func (l slowMarks) SubmitAwaited(proposals []ledger.Proposal, _ func(int) time.Time, ended func([]int, []ledger.Result)) {
+	l.fakeLedger.SubmitAwaited(proposals, nil, func(indexes []int, results []ledger.Result) {
+		time.AfterFunc(2*time.Second, func() { ended(indexes, results) })
+	})
 }
 
 func (slowMarks) Head(ctx context.Context, _ string) (ledger.Head, error) {
@@ -121,4 +127,81 @@ func TestALateVerdictDoesNotWaitForOthersLookUps(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+// givingUp sends nothing, and ends each save after two seconds. It says until when the save was awaited by then.
+type givingUp struct {
+	*fakeLedger
+	awaitedUntil chan time.Time
+}
+
+func (l givingUp) SubmitAwaited(_ []ledger.Proposal, awaited func(int) time.Time, ended func([]int, []ledger.Result)) {
+	done := together(ended)
+	time.AfterFunc(2*time.Second, func() {
+		l.awaitedUntil <- awaited(0)
+		done([]ledger.Result{{Err: context.DeadlineExceeded}})
+	})
+}
+
+func TestTheLedgerIsToldOfACallerThatReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission, l := r.measure(), givingUp{r.ledger, make(chan time.Time, 1)}
+		r.Ledger = l
+		_, err := r.Submit(t.Context(), submission)
+		require.Error(t, err)
+		returned := time.Now()
+		_, err = r.Submit(t.Context(), submission)
+		require.Error(t, err)
+		require.WithinDuration(t, returned.Add(ledgerWait), <-l.awaitedUntil, time.Millisecond)
+	})
+}
+
+func TestASaveThatWasGivenUpLeavesItsChallengeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission := r.measure()
+		r.Ledger = holdingBack{r.ledger, 0}
+		_, err := r.Submit(t.Context(), submission)
+		require.Error(t, err)
+		r.wait(100 * time.Millisecond)
+		r.measure()
+		require.EqualValues(t, 1, r.ledger.claim.Load().Out)
+	})
+}
+
+// holdingBack saves all of a batch but the first, which it gives up after a time.
+type holdingBack struct {
+	*fakeLedger
+	held time.Duration
+}
+
+func (l holdingBack) SubmitAwaited(proposals []ledger.Proposal, _ func(int) time.Time, ended func([]int, []ledger.Result)) {
+	go func() {
+		results := append([]ledger.Result{{Err: context.DeadlineExceeded}}, l.save(proposals[1:])...)
+		for i := 1; i < len(results); i++ {
+			ended([]int{i}, results)
+		}
+		time.Sleep(l.held)
+		ended([]int{0}, results)
+	}()
+}
+
+func TestAVerdictDoesNotWaitForOneOfItsBatchThatIsHeldBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submissions := []*api.Submission{r.measure(), r.measure(), r.measure()}
+		r.Ledger = holdingBack{r.ledger, 2 * time.Second}
+		var answers []answer
+		var submitting sync.WaitGroup
+		registry := prometheus.NewRegistry()
+		r.metrics = newMetrics(registry, r.admission)
+		submitting.Go(func() { answers = r.submitAll(t.Context(), bettor, submissions) })
+		time.Sleep(time.Second)
+		require.Equal(t, map[string]float64{"ok": 2}, counts(t, registry, "regioncheck_submissions_total"))
+		time.Sleep(2 * time.Second)
+		submitting.Wait()
+		require.Error(t, answers[0].Err)
+		require.Equal(t, map[string]float64{"ok": 2, "unavailable": 1}, counts(t, registry, "regioncheck_submissions_total"))
+	})
 }

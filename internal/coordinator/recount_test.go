@@ -21,7 +21,8 @@ type silentLedger struct {
 	sent chan []ledger.Proposal
 }
 
-func (l silentLedger) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+func (l silentLedger) SubmitAwaited(proposals []ledger.Proposal, _ func(int) time.Time, ended func([]int, []ledger.Result)) {
+	done := together(ended)
 	l.sent <- proposals
 	go done([]ledger.Result{{Err: ledger.UnansweredError{Err: context.DeadlineExceeded}}})
 }

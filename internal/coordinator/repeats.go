@@ -89,6 +89,9 @@ func (c *Coordinator) begin(ctx context.Context, s *submitting) (first bool, err
 
 // await answers with the result of the submission's save.
 func (c *Coordinator) await(ctx context.Context, s *submitting) (*api.Verdict, error) {
+	if s.Arrived.After(*s.save.calledAt.Load()) {
+		s.save.calledAt.Store(&s.Arrived)
+	}
 	select {
 	case <-s.save.done:
 	case <-ctx.Done():

@@ -238,8 +238,20 @@ func (l *fakeLedger) Now() ledger.Instant {
 	return ledger.Instant{Epoch: l.epoch, Ms: time.Now().UnixMilli()}
 }
 
-func (l *fakeLedger) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+func (l *fakeLedger) SubmitAwaited(proposals []ledger.Proposal, _ func(int) time.Time, ended func([]int, []ledger.Result)) {
+	done := together(ended)
 	go func() { done(l.save(proposals)) }()
+}
+
+// together returns a function that ends all of a batch's saves at once.
+func together(ended func([]int, []ledger.Result)) func([]ledger.Result) {
+	return func(results []ledger.Result) {
+		indexes := make([]int, len(results))
+		for i := range indexes {
+			indexes[i] = i
+		}
+		ended(indexes, results)
+	}
 }
 
 func (l *fakeLedger) save(proposals []ledger.Proposal) []ledger.Result {

@@ -31,8 +31,8 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// ledgerWait is how long a caller waits for its verdict. It outlasts the election of a new leader.
-const ledgerWait = 1500 * time.Millisecond
+// ledgerWait is how long a caller waits for its verdict.
+const ledgerWait = ledger.CallerWait
 
 // opening and judging are the work of a submission's first two stages, in asks.
 const opening, judging = 1, 3
@@ -73,6 +73,8 @@ type submitting struct {
 	catalogRev uint64
 	save       *pending
 	clock      *ledgerClock
+	// taken is set by whichever comes first, the end of its save or of its batch's time.
+	taken atomic.Bool
 }
 
 // pending is a submission on its way to the ledger. It outlives its callers.
@@ -85,6 +87,8 @@ type pending struct {
 	staged     time.Time // when its latest stage ended
 	// first is the submission that the stages answer. It is nil if all of its callers wait on their own goroutines.
 	first *submitting
+	// calledAt is when its latest caller arrived.
+	calledAt atomic.Pointer[time.Time]
 	// abandoned says that a caller was told to come back for it.
 	abandoned atomic.Bool
 	// done closes once result is set.
@@ -175,22 +179,28 @@ func (c *Coordinator) saveSettled(batch []*pending) {
 	case len(firsts) > 0:
 		c.save(saves, c.signInTime(firsts))
 	case len(saves) > 0:
-		c.save(saves, func() {})
+		c.save(saves, func([]*submitting) {})
 	}
 }
 
-// signInTime returns what to call once the submissions are saved. If that takes too long, each waits on its own goroutine.
-func (c *Coordinator) signInTime(firsts []*submitting) (saved func()) {
+// signInTime returns what to call as the submissions are saved. If that takes too long, each waits on its own goroutine.
+func (c *Coordinator) signInTime(firsts []*submitting) (saved func([]*submitting)) {
 	sent := time.Now()
 	oldest := slices.MinFunc(firsts, func(a, b *submitting) int { return a.Arrived.Compare(b.Arrived) })
 	late := time.AfterFunc(time.Until(oldest.Arrived.Add(ledgerWait)), func() {
 		for _, s := range firsts { // One may have spent its time on a slow roll call, so each waits out its own.
-			go c.answerApart(s, c.await)
+			if !s.taken.Swap(true) {
+				go c.answerApart(s, c.await)
+			}
 		}
 	})
-	return func() {
-		if c.metrics.stages.Done(stages.Save, sent, len(firsts)); late.Stop() {
-			c.saved.Add(firsts...)
+	var count atomic.Int64
+	return func(part []*submitting) {
+		if c.metrics.stages.Done(stages.Save, sent, len(part)); count.Add(int64(len(part))) == int64(len(firsts)) {
+			late.Stop()
+		}
+		if part = slices.DeleteFunc(part, func(s *submitting) bool { return s.taken.Swap(true) }); len(part) > 0 {
+			c.saved.Add(part...)
 		}
 	}
 }
@@ -265,7 +275,9 @@ func (c *Coordinator) newPending(ctx context.Context, s *submitting) (*pending, 
 		return nil, err
 	}
 	g, err := c.caseOf(ctx, s.terms, s.Reports)
-	return &pending{gathered: g, catalogRev: s.catalogRev, done: make(chan struct{})}, err
+	p := &pending{gathered: g, catalogRev: s.catalogRev, done: make(chan struct{})}
+	p.calledAt.Store(&s.Arrived)
+	return p, err
 }
 
 // judge decides a batch. Together, signatures are cheaper to check. It fails on a panic, or if an intricate check gets no
@@ -287,8 +299,8 @@ func (c *Coordinator) judge(batch ...*pending) error {
 	return web.Contain(decide)
 }
 
-// save sends a judged batch to the ledger, and calls then once each has its result. It does not block.
-func (c *Coordinator) save(batch []*pending, then func()) {
+// save sends a judged batch to the ledger, and calls then with the first submissions of each part that has its results. It does not block.
+func (c *Coordinator) save(batch []*pending, then func([]*submitting)) {
 	proposals, nowMs := make([]ledger.Proposal, len(batch)), c.Ledger.Now().Ms
 	for i, p := range batch {
 		terms := &p.Record.Challenge
@@ -298,18 +310,28 @@ func (c *Coordinator) save(batch []*pending, then func()) {
 		}
 		c.admission.Submitted(accountOf(&terms.Terms), time.Duration(nowMs-terms.IssuedMs)*time.Millisecond)
 	}
-	c.Ledger.Submit(proposals, func(results []ledger.Result) {
-		for i, p := range batch {
+	awaited := func(i int) time.Time { return batch[i].calledAt.Load().Add(ledgerWait) }
+	c.Ledger.SubmitAwaited(proposals, awaited, func(indexes []int, results []ledger.Result) {
+		firsts := make([]*submitting, 0, len(indexes))
+		for _, i := range indexes {
+			p := batch[i]
 			if results[i].Saved.First {
 				c.doubt(p.Record)
-			} else if terms := &p.Record.Challenge; results[i].Err == nil {
+			} else if terms := &p.Record.Challenge; results[i].Err == nil || neverSent(results[i].Err) {
 				c.admission.Resubmitted(accountOf(&terms.Terms), time.Duration(c.Ledger.Now().Ms-terms.IssuedMs)*time.Millisecond)
 			}
 			c.submitted.end(p, results[i])
-			c.count(p)
+			if c.count(p); p.first != nil {
+				firsts = append(firsts, p.first)
+			}
 		}
-		then()
+		then(firsts)
 	})
+}
+
+// neverSent reports whether a save was given up in a backlog. Its challenge is then still out.
+func neverSent(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) && !errors.As(err, new(ledger.UnansweredError))
 }
 
 // signVerdicts answers submissions whose saves have ended.

@@ -10,7 +10,7 @@ import (
 
 // SubmitUntil is Submit for saves that have another life than SaveLife.
 func (c *Client) SubmitUntil(proposals []Proposal, until time.Time, done func([]Result)) {
-	c.submit(proposals, until, done)
+	c.submit(proposals, until, nil, whenAllEnd(done))
 }
 
 // TellMarksOf gives a replica another client's marks, as that would while there is no leader, and waits until it has them.

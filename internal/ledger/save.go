@@ -6,15 +6,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
-	"regioncheck/internal/ledger/window"
 )
 
 const (
@@ -26,11 +23,6 @@ const (
 	// replyPatience is how long a request is awaited once it is on a connection that lasts. To send its saves again
 	// would only put them on a full link twice.
 	replyPatience = 10 * time.Second
-	// In a backlog, a save whose challenge has less than pressing left goes before its tenant's others, the first to expire first.
-	pressing = 15 * time.Second
-	// A save that has waited for overdue goes after its tenant's others. That is half of the time for which a caller waits, before
-	// it submits again at any coordinator. In plain order a long backlog would send only saves whose callers have left.
-	overdue = 750 * time.Millisecond
 	// requestBytes is the size at which another request is started.
 	requestBytes = 16 << 10
 	// The mean size is of about meanOf saves.
@@ -41,10 +33,10 @@ const (
 type batch struct {
 	proposals []Proposal
 	results   []Result
-	done      func([]Result)
+	ended     func(indexes []int, results []Result)
+	awaited   func(int) time.Time // may be nil
 	came      time.Time
 	until     time.Time
-	left      atomic.Int64 // results that are still to come
 }
 
 // A save is one proposal of a batch.
@@ -61,45 +53,6 @@ type UnansweredError struct{ Err error }
 func (e UnansweredError) Error() string { return e.Err.Error() }
 func (e UnansweredError) Unwrap() error { return e.Err }
 
-// The outbox holds saves until a sender takes them. Tenants take turns, so one's backlog does not hold up another's saves.
-type outbox struct {
-	mu       sync.Mutex
-	waiting  fair.Queue[save]
-	starting bool // a sender is on its way to take them
-	window   window.Window
-	// saveBytes is the mean size of a save of late, and dummies how many have been saved since the last reading.
-	saveBytes, dummies int
-	// These count the saves that have ended.
-	first, repeated, failed atomic.Uint64
-}
-
-// add needs the lock.
-func (o *outbox) add(s save, nowMs int64) {
-	if p := &s.proposals[s.index]; p.ExpiresMs-nowMs < pressing.Milliseconds() && o.window.Room() <= 0 {
-		o.waiting.PushAhead(p.Tenant, s, p.ExpiresMs)
-	} else {
-		o.waiting.Push(p.Tenant, s)
-	}
-}
-
-// backlog is how long the oldest save has waited, whoever's turn it is.
-func (o *outbox) backlog() time.Duration {
-	now := time.Now()
-	return now.Sub(o.oldest(now))
-}
-
-// oldest returns when the oldest save that waits came, if that is before the given time.
-func (o *outbox) oldest(came time.Time) time.Time {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for s := range o.waiting.Firsts() {
-		if s.came.Before(came) {
-			came = s.came
-		}
-	}
-	return came
-}
-
 // Load is the reading of the saves since it was last called. Their wait includes the way to the ledger and back.
 func (c *Client) Load() meter.Reading {
 	r := c.admitted.Read(time.Now())
@@ -113,7 +66,23 @@ func (c *Client) Load() meter.Reading {
 // Submit is Save for several proposals, without waiting. They are sent at once, with whatever else is waiting. It calls
 // done once, on another goroutine, with a result for each. Done must not block, and the proposals must not change until then.
 func (c *Client) Submit(proposals []Proposal, done func([]Result)) {
-	c.submit(proposals, time.Now().Add(SaveLife), done)
+	c.submit(proposals, time.Now().Add(SaveLife), nil, whenAllEnd(done))
+}
+
+// SubmitAwaited is Submit for callers that come and go. Awaited says until when somebody waits for the proposal at an index, and
+// must not block. A backlog serves those first whose callers will get the answer, and gives up those whose callers are gone.
+// So ended is called for each part that has ended, perhaps for several at once. It may read only the results at those indexes.
+func (c *Client) SubmitAwaited(proposals []Proposal, awaited func(int) time.Time, ended func(indexes []int, results []Result)) {
+	c.submit(proposals, time.Now().Add(SaveLife), awaited, ended)
+}
+
+func whenAllEnd(done func([]Result)) func([]int, []Result) {
+	var count atomic.Int64
+	return func(indexes []int, results []Result) {
+		if count.Add(int64(len(indexes))) == int64(len(results)) {
+			done(results)
+		}
+	}
 }
 
 // Save keeps the proposal if its challenge has no verdict, and returns the
@@ -132,7 +101,7 @@ func (c *Client) SaveAll(ctx context.Context, proposals []Proposal) []Result {
 	}
 	done := make(chan []Result, 1)
 	if ctx.Err() == nil {
-		c.submit(slices.Clone(proposals), until, func(results []Result) { done <- results })
+		c.submit(slices.Clone(proposals), until, nil, whenAllEnd(func(results []Result) { done <- results }))
 	}
 	select {
 	case results := <-done:
@@ -142,38 +111,40 @@ func (c *Client) SaveAll(ctx context.Context, proposals []Proposal) []Result {
 	}
 }
 
-func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Result)) {
-	b := &batch{proposals: proposals, results: make([]Result, len(proposals)), came: time.Now(), until: until}
-	b.done = func(results []Result) {
-		c.outbox.count(results)
-		done(results)
-	}
+func (c *Client) submit(proposals []Proposal, until time.Time, awaited func(int) time.Time, ended func([]int, []Result)) {
+	b := &batch{proposals: proposals, results: make([]Result, len(proposals)), ended: ended, awaited: awaited, came: time.Now(), until: until}
 	nowMs := c.NowMs()
 	c.outbox.mu.Lock()
 	defer c.outbox.mu.Unlock()
-	valid := 0
+	var invalid []int
 	for i := range proposals {
 		if b.results[i].Err = proposals[i].Check(); b.results[i].Err == nil {
 			c.outbox.add(save{batch: b, index: i}, nowMs)
-			valid++
+		} else {
+			invalid = append(invalid, i)
 		}
 	}
-	if valid == 0 {
-		go b.done(b.results)
-		return
+	if len(invalid) > 0 || len(proposals) == 0 {
+		go c.end(b, invalid)
 	}
-	b.left.Store(int64(valid))
-	for _, m := range c.meters() {
-		m.Enter(b.came, valid)
+	if valid := len(proposals) - len(invalid); valid > 0 {
+		for _, m := range c.meters() {
+			m.Enter(b.came, valid)
+		}
+		c.startSender()
 	}
-	c.startSender()
 }
 
-// startSender has the waiting saves sent, if the window has room. It needs the outbox's lock.
+// startSender has the waiting saves sent, or sifted until the window has room. It needs the outbox's lock.
 func (c *Client) startSender() {
-	if o := &c.outbox; !o.starting && o.waiting.Len() > 0 && o.window.Room() > 0 {
+	switch o := &c.outbox; {
+	case o.waiting.Len() == 0:
+	case o.window.Room() > 0 && !o.starting:
 		o.starting = true
 		go c.send()
+	case o.window.Room() <= 0 && !o.sifting:
+		o.sifting = true
+		go c.keepSifting()
 	}
 }
 
@@ -182,10 +153,11 @@ func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.waiting.Len() == 0 { // A sift has ended them.
+		o.starting = false
+		return nil, nil, until
+	}
 	now, size := time.Now(), 0
-	o.waiting.Demote(func(s save) bool { return now.Sub(s.came) > overdue })
-	// One that has been overtaken for all its life ends in its challenge's turn, and its caller's next try is then sent at once.
-	o.waiting.Promote(func(s save) (int64, bool) { return s.proposals[s.index].ExpiresMs, !now.Before(s.until) })
 	until = o.waiting.Peek().until
 	alive, most := now.Before(until), min(max(o.window.Room(), 1), requestBytes)
 	for o.waiting.Len() > 0 && size < most && now.Before(o.waiting.Peek().until) == alive {
@@ -213,6 +185,9 @@ func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 // send makes one request, and passes on its results. Saves that must be sent again go back to the outbox.
 func (c *Client) send() {
 	saves, request, until := c.nextRequest()
+	if len(saves) == 0 {
+		return
+	}
 	ctx, cancel := context.WithDeadline(context.Background(), until)
 	defer cancel()
 	// Admission goes by the least wait. So a request is metered from any save that it has overtaken, or it would hide their queue.
@@ -256,8 +231,9 @@ func (c *Client) send() {
 	c.noteKept(saves, results)
 	for i, s := range saves {
 		results[i].Sent = began
-		s.finish(results[i])
+		s.setResult(results[i])
 	}
+	c.finish(saves)
 }
 
 func noteTried(saves []save) {
@@ -268,19 +244,17 @@ func noteTried(saves []save) {
 
 // putBack ends a request that failed. Its deadline was that of its oldest save, so the others may have time left.
 func (c *Client) putBack(saves []save, bytes int, err error) {
-	again, ended := map[string][]save{}, 0
+	var ended []save
+	again := map[string][]save{}
 	for _, s := range saves {
 		if errors.Is(err, rpc.ErrElsewhere) || errors.Is(err, context.DeadlineExceeded) && time.Now().Before(s.until) {
 			tenant := s.proposals[s.index].Tenant
 			again[tenant] = append(again[tenant], s)
 		} else {
-			ended++
-			s.finish(Result{Err: err})
+			ended = append(ended, s)
 		}
 	}
-	for _, m := range c.meters() {
-		m.Drop(ended)
-	}
+	c.giveUp(ended, err)
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -295,7 +269,7 @@ func (c *Client) putBack(saves []save, bytes int, err error) {
 
 func (c *Client) meters() [2]*meter.Meter { return [...]*meter.Meter{&c.admitted, &c.reported} }
 
-func (s save) finish(r Result) {
+func (s save) setResult(r Result) {
 	p := &s.proposals[s.index]
 	if s.tried && (errors.Is(r.Err, context.DeadlineExceeded) || errors.Is(r.Err, entry.ErrMarkNotKept)) {
 		r.Err = UnansweredError{r.Err}
@@ -304,7 +278,21 @@ func (s save) finish(r Result) {
 	if r.Saved.First || s.tried && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {
 		r.Saved.First, r.Saved.ID, r.Saved.Tenant, r.Saved.Body = true, p.ID, p.Tenant, p.Body
 	}
-	if s.results[s.index] = r; s.left.Add(-1) == 0 {
-		s.done(s.results)
+	s.results[s.index] = r
+}
+
+// finish passes on the results that saves have been given. None waits for the rest of its batch, which a backlog may hold back.
+func (c *Client) finish(saves []save) {
+	parts := map[*batch][]int{}
+	for _, s := range saves {
+		parts[s.batch] = append(parts[s.batch], s.index)
 	}
+	for b, indexes := range parts {
+		c.end(b, indexes)
+	}
+}
+
+func (c *Client) end(b *batch, indexes []int) {
+	c.outbox.count(indexes, b.results)
+	b.ended(indexes, b.results)
 }

@@ -21,14 +21,14 @@ func (c *Client) SaveStats() SaveStats {
 	s := SaveStats{First: o.first.Load(), Repeated: o.repeated.Load(), Failed: o.failed.Load(), Backlog: o.backlog()}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	s.Waiting, s.OpenBytes, s.RoundTrip = o.waiting.Len(), o.window.Open(), o.window.RoundTrip()
+	s.Waiting, s.OpenBytes, s.RoundTrip = o.waiting.Len()+len(o.parked), o.window.Open(), o.window.RoundTrip()
 	s.WindowBytes = s.OpenBytes + o.window.Room()
 	return s
 }
 
-func (o *outbox) count(results []Result) {
+func (o *outbox) count(indexes []int, results []Result) {
 	var first, failed uint64
-	for i := range results {
+	for _, i := range indexes {
 		if results[i].Saved.First {
 			first++
 		} else if results[i].Err != nil {
@@ -36,6 +36,6 @@ func (o *outbox) count(results []Result) {
 		}
 	}
 	o.first.Add(first)
-	o.repeated.Add(uint64(len(results)) - first - failed)
+	o.repeated.Add(uint64(len(indexes)) - first - failed)
 	o.failed.Add(failed)
 }

@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -102,36 +103,51 @@ func (q *Queue[T]) Firsts() iter.Seq[T] {
 	}
 }
 
-// Demote puts items behind their owner's others, from each owner's first, for as long as late says so.
-func (q *Queue[T]) Demote(late func(T) bool) {
-	for _, l := range q.turns {
-		for len(l.items) > 0 && late(l.items[0]) {
-			l.behind = append(l.behind, shift(&l.items))
-		}
-	}
-}
+// A Place is where in its owner's line Sift puts an item.
+type Place int
 
-// Promote puts ahead the items that are being overtaken, from each owner's first, for as long as due says so.
-func (q *Queue[T]) Promote(due func(T) (int64, bool)) {
-	for _, l := range q.turns {
-		if len(l.ahead)+len(l.items) > 0 {
-			q.promote(l, &l.behind, due)
-		}
-		if len(l.ahead) > 0 {
-			q.promote(l, &l.items, due)
-		}
-	}
-}
+// The places.
+const (
+	Ahead Place = iota
+	InOrder
+	Behind
+	Out
+)
 
-func (q *Queue[T]) promote(l *ownersLine[T], from *[]T, due func(T) (int64, bool)) {
-	for len(*from) > 0 {
-		at, pressing := due((*from)[0])
-		if !pressing {
-			return
+// Sift gives every item a place, and those ahead a due. It returns those that are out. Items that meet in a place keep their
+// order, and those that were behind go first there.
+func (q *Queue[T]) Sift(place func(T) (at Place, due int64)) (out []T) {
+	q.turns = slices.DeleteFunc(q.turns, func(l *ownersLine[T]) bool {
+		sifted := ownersLine[T]{owner: l.owner}
+		put := func(item T) {
+			switch at, due := place(item); at {
+			case Ahead:
+				sifted.ahead = append(sifted.ahead, dueItem[T]{item, due})
+			case InOrder:
+				sifted.items = append(sifted.items, item)
+			case Behind:
+				sifted.behind = append(sifted.behind, item)
+			case Out:
+				out = append(out, item)
+			}
 		}
-		q.count--
-		q.PushAhead(l.owner, shift(from), at)
-	}
+		for _, item := range l.behind {
+			put(item)
+		}
+		for _, d := range l.ahead {
+			put(d.item)
+		}
+		for _, item := range l.items {
+			put(item)
+		}
+		slices.SortStableFunc(sifted.ahead, func(a, b dueItem[T]) int { return cmp.Compare(a.due, b.due) })
+		if *l = sifted; l.empty() {
+			delete(q.lines, l.owner)
+		}
+		return l.empty()
+	})
+	q.count -= len(out)
+	return out
 }
 
 // Pop takes the next item. There must be one.

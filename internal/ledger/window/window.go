@@ -1,6 +1,7 @@
 // Package window says how many bytes of saves a client may have unanswered. It keeps a backlog, such as that of a
 // pause, from reaching the ledger's links all at once, where heartbeats would wait behind it. It follows the round trip
-// wherever that goes, so a longer route costs no throughput. Ending a lasting queue is the job of admission.
+// wherever that goes, so a longer route costs no throughput. A ceiling keeps a lasting queue in the client,
+// and ending it is the job of admission.
 package window
 
 import "time"
@@ -28,25 +29,31 @@ type Window struct {
 	open, size, goal int     // bytes
 	rate             float64 // bytes a second
 	trend            trend
+	ceiling          ceiling
 	unanswered       int // bytes that may come back as repeats
 
 	// A round ends when a request that was sent during it is answered, and lasts at least the slack. So its fastest
 	// answer shows the route, even if the round began with a pause.
-	began                  time.Time
-	answers, saved         int
-	fastest, before, total time.Duration
+	began                           time.Time
+	answers, saved, carried         int
+	fastest, before, earlier, total time.Duration
 }
 
 // Room is how many more bytes may be sent. One save may overdraw it.
 func (w *Window) Room() int {
-	return least + min(int(w.rate*extraSpan.Seconds()), extra) + w.size - w.open
+	return w.ceiling.over(w.whole()) - w.open
 }
+
+func (w *Window) whole() int { return least + min(int(w.rate*extraSpan.Seconds()), extra) + w.size }
 
 // Open is how many bytes are unanswered.
 func (w *Window) Open() int { return w.open }
 
 // RoundTrip is the mean of the last round.
 func (w *Window) RoundTrip() time.Duration { return w.trend.last }
+
+// Trip is the shortest round trip of the last two rounds, since one may have met a pause.
+func (w *Window) Trip() time.Duration { return min(w.before, w.earlier) }
 
 // Take counts a request that is sent.
 func (w *Window) Take(bytes int) { w.open += bytes }
@@ -71,6 +78,7 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 		w.fastest = took
 	}
 	w.open, w.answers, w.saved, w.total = w.open-bytes, w.answers+1, w.saved+saved, w.total+took
+	w.carried += bytes
 	repeated := min(bytes-saved, w.unanswered)
 	w.unanswered -= repeated
 	w.size = min(w.size+growth*(saved+repeated), w.goal)
@@ -85,10 +93,11 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 	} else if rate = max(kept*w.rate, rate); w.trend.rises < mostRises && (w.fastest-w.before).Abs() < slack/4 {
 		span += w.fastest
 	}
+	w.ceiling.follow(w.fastest, float64(w.carried)/round.Seconds(), w.whole())
 	goal := int(rate * span.Seconds())
 	*w = Window{
-		open: w.open, size: min(w.size+growth*saved, goal), goal: goal, rate: rate, trend: w.trend, began: now, before: w.fastest,
-		unanswered: int(kept * float64(w.unanswered)),
+		open: w.open, size: min(w.size+growth*saved, goal), goal: goal, rate: rate, trend: w.trend, ceiling: w.ceiling, began: now,
+		before: w.fastest, earlier: w.before, unanswered: int(kept * float64(w.unanswered)),
 	}
 }
 

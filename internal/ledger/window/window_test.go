@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -117,4 +118,71 @@ func TestRepeatsOpenTheWindowAsFarAsSavesHad(t *testing.T) {
 	}
 	require.Greater(t, most, before/3)
 	require.LessOrEqual(t, most, before)
+}
+
+// share plays clients with endless backlogs on one link with an endless buffer. Each has first seen the route idle. It reports each answer.
+func share(clients int, rate float64, route func(at time.Duration) time.Duration, span time.Duration, answered func(at, took time.Duration)) {
+	type flight struct {
+		w         *Window
+		sent, due time.Duration
+	}
+	var out []flight
+	var freeAt time.Duration
+	start, windows := time.Now(), make([]Window, clients)
+	for i := range windows {
+		for _, sent := range []time.Time{start.Add(-2 * slack), start.Add(-route(0))} {
+			windows[i].Take(save)
+			windows[i].Answer(sent, sent.Add(route(0)), save, save)
+		}
+	}
+	for now := time.Duration(0); now < span; now += time.Millisecond {
+		for ; len(out) > 0 && out[0].due <= now; out = out[1:] {
+			out[0].w.Answer(start.Add(out[0].sent), start.Add(now), save, save)
+			answered(now, now-out[0].sent)
+		}
+		for i := range windows {
+			for w := &windows[i]; w.Room() > 0; w.Take(save) {
+				freeAt = max(freeAt, now) + time.Duration(save/rate*float64(time.Second))
+				out = append(out, flight{w, now, freeAt + route(now)})
+			}
+		}
+	}
+}
+
+const save = 1 << 10
+
+func TestManyClientsKeepTheirBacklogsOffAThinLink(t *testing.T) {
+	for _, rate := range []float64{300e3, 500e3, 5e6, 50e6} {
+		const clients, settled, span = 21, 10 * time.Second, time.Minute
+		var bytes float64
+		var longest time.Duration
+		share(clients, rate, func(time.Duration) time.Duration { return 3 * time.Millisecond }, span, func(at, took time.Duration) {
+			if at > settled {
+				bytes, longest = bytes+save, max(longest, took)
+			}
+		})
+		assert.Less(t, longest, 650*time.Millisecond, rate)
+		assert.Greater(t, bytes, 0.98*rate*(span-settled).Seconds(), rate)
+	}
+}
+
+func TestACeilingEndsOnARouteThatHasGrown(t *testing.T) {
+	for _, grown := range []time.Duration{150, 300, 600} {
+		const rate, from, span = 5e6, 14 * time.Second, 20 * time.Second
+		var bytes float64
+		share(1, rate, func(at time.Duration) time.Duration {
+			switch {
+			case at < time.Second:
+				return 3 * time.Millisecond
+			case at < 2*time.Second:
+				return 900 * time.Millisecond
+			}
+			return grown * time.Millisecond
+		}, span, func(at, _ time.Duration) {
+			if at > from {
+				bytes += save
+			}
+		})
+		assert.Greater(t, bytes, 0.85*rate*(span-from).Seconds(), grown)
+	}
 }
