@@ -159,7 +159,11 @@ func (n *Node) link(followers []follower) (order []follower) {
 		} else if next.rank > steady && i == n.membership.Quorum()-1 && last != nil {
 			last = n.relieve(last)
 		}
-		if next.route.feeder, next.route.needed = last, needed || last == nil; next.rank <= late {
+		feeder := last
+		if r := &next.route; !needed && last != nil && last == r.avoids && n.ticks < r.avoidsUntil {
+			feeder = cmp.Or(last.route.feeder, last)
+		}
+		if next.route.feeder, next.route.needed = feeder, needed || last == nil; next.rank <= late {
 			last = next.peer
 		}
 	}
@@ -180,6 +184,11 @@ func (n *Node) level(a, b *peer) bool {
 // SetApplyTime gives how long the named replica takes to apply a verdict, or 0 if that is not known.
 func (n *Node) SetApplyTime(name string, took time.Duration) { n.peer(name).route.applyTime = took }
 
+// slowerThan reports whether a replica's machine takes half as long again over the same work.
+func (p *peer) slowerThan(other *peer) bool {
+	return other.route.applyTime > 0 && 2*p.route.applyTime > 3*other.route.applyTime
+}
+
 // relieve returns who feeds those that are catching up, when saves wait for every other follower. That is the last of the chain,
 // unless it holds saves up or its machine is much slower than its feeder's, and links have room for two copies.
 func (n *Node) relieve(last *peer) *peer {
@@ -187,8 +196,7 @@ func (n *Node) relieve(last *peer) *peer {
 	if before == nil || n.ticks < c.full.until {
 		return last
 	}
-	quick := before.route.applyTime
-	slower := quick > 0 && 2*last.route.applyTime > 3*quick || c.slow == last && c.late >= fullTicks && !n.congested(before)
+	slower := last.slowerThan(before) || c.slow == last && c.late >= fullTicks && !n.congested(before)
 	if slower && n.ticks >= c.relief.until {
 		c.relief.begin(n.ticks)
 	}

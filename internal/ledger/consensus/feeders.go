@@ -31,6 +31,8 @@ const (
 	unfedTicks = 200
 	// One that no save waits for is late after lagTicks already. It is falling behind if its lag then grows for fallingTicks.
 	lagTicks, fallingTicks = 10, 20
+	// avoidingTicks is how long another feeder gets to make that lag shrink.
+	avoidingTicks = 2*fallingTicks + 1
 	// A new leader takes openingTicks to know who is there. Unless the load is heavy, it sends directly to all meanwhile.
 	openingTicks = 20
 	// takingTicks is how long after its last acknowledgement a follower may still have appends on their way.
@@ -54,6 +56,10 @@ type route struct {
 	// It was lag entries behind at the tick laggedAt.
 	lag      uint64
 	laggedAt int
+	// falls counts the looks in a row at which its lag had grown. Until avoidsUntil it is fed by the feeder of avoids, and not by that one.
+	falls       int
+	avoids      *peer
+	avoidsUntil int
 	// leftFeeder got it no further than leftAt.
 	leftFeeder *peer
 	leftAt     uint64
@@ -251,13 +257,25 @@ func (n *Node) watchFed(p *peer) {
 func (n *Node) watchLag(p *peer) {
 	r := &p.route
 	lag := n.commit - min(r.match, n.commit)
-	switch {
-	case !n.lags(p) || n.ticks >= p.silentAt || !r.matched:
-	case n.ticks < r.laggedAt+fallingTicks:
+	behind := n.lags(p) && n.ticks < p.silentAt && r.matched
+	if behind && n.ticks < r.laggedAt+fallingTicks {
 		return
-	case lag > r.lag && n.feeds(p) && n.ticks >= r.moved.until && n.holdsBack(r.feeder, p):
+	}
+	if r.falls++; !behind || lag <= r.lag {
+		r.falls = 0
+	}
+	switch {
+	case behind && n.ticks < r.avoidsUntil && lag < r.lag: // So the one that it avoids was at fault.
+		r.avoidsUntil = n.ticks + avoidingTicks
+		n.demote(r.avoids, mostStandTicks)
+	case r.falls == 0 || !n.feeds(p) || n.ticks < r.moved.until:
+	case n.holdsBack(r.feeder, p):
 		r.moved.begin(n.ticks)
 		n.demote(r.feeder, r.moved.ticks+slowTicks)
+	case r.falls > 1 && !r.feeder.route.needed && r.order.haste != yielding && r.feeder.slowerThan(p):
+		// Its feeder has the entries, so either is too slow. Only another feeder can tell which, and that costs a second copy.
+		r.moved.begin(n.ticks)
+		r.avoids, r.avoidsUntil = r.feeder, n.ticks+avoidingTicks
 	}
 	r.lag, r.laggedAt = lag, n.ticks
 }

@@ -186,3 +186,17 @@ func TestALeaderThatIsLeftAloneIsNoLongerLate(t *testing.T) {
 	s.run(2)
 	require.False(t, m[0].node.Late())
 }
+
+func TestAFollowerLeavesAFeederThatKeepsUpAndPassesLittleOn(t *testing.T) {
+	s, m := chained(t)
+	s.thin(m[3], 0.25)
+	m[0].node.SetApplyTime(m[3].name, 4*time.Microsecond)
+	m[0].node.SetApplyTime(m[4].name, 2*time.Microsecond)
+	var most uint64
+	for range 2 * mostStandTicks {
+		s.carried(m[0], 1)
+		most = max(most, m[0].node.last.Index-m[4].node.last.Index)
+	}
+	require.LessOrEqual(t, most, uint64(steadyTicks))
+	require.GreaterOrEqual(t, min(m[3].node.last.Index, m[4].node.last.Index)+2, m[0].node.last.Index)
+}
