@@ -155,3 +155,8 @@ The first new run is d984894b, and the others 416194cc, whose admission refuses 
 3. **A zone away leaves no spare.** Any stall of a second in one of the three machines is then a second of misses.
 
 The four clusters of these sets took about 41 core-hours.
+
+## Ninth set
+
+The questions, written before the runs: where does the time go between the loss of the leader's zone and the first saves after it, and why do some terms have no leader? Where does a pack's upload wait?
+One machine has no stolen time and no real distance to its S3 server. Each replica logs every vote, and its queues twenty times a second.
