@@ -27,6 +27,10 @@ type chain struct {
 	heavyUntil int
 	// order has the followers from the first to the last, if they are in a chain.
 	order []follower
+	// tight says that no follower is to spare: saves wait for all that are current, wherever they stand.
+	tight bool
+	// weakest then has a slower machine than another. It goes last, where it sends nothing, and stays until another is the slower.
+	weakest *peer
 	// A follower is overdue if it lacks the entry due, which is wait ticks old.
 	due  uint64
 	wait int
@@ -66,11 +70,25 @@ func (n *Node) tickChain() {
 		c.heavyUntil = max(c.heavyUntil, n.ticks+steadyTicks)
 	}
 	if n.role != raft.StateLeader {
-		c.order, c.late, c.inVain, c.mending = nil, 0, 0, mending{}
+		c.order, c.weakest, c.late, c.inVain, c.mending = nil, nil, 0, 0, mending{}
 	}
 }
 
 func (n *Node) heavy() bool { return n.ticks < n.chain.heavyUntil }
+
+func (n *Node) noteTightness(followers []follower) {
+	c := &n.chain
+	current := slices.DeleteFunc(slices.Clone(followers), func(f follower) bool { return !n.current(f) })
+	if c.tight = len(current) < n.membership.Quorum(); !c.tight {
+		c.weakest = nil
+		return
+	}
+	for _, f := range current {
+		if slices.ContainsFunc(current, func(other follower) bool { return f.slowerThan(other.peer) }) {
+			c.weakest = f.peer
+		}
+	}
+}
 
 // noteLateness takes the followers in order.
 func (n *Node) noteLateness(followers []follower) {
@@ -136,6 +154,9 @@ func (n *Node) link(followers []follower) (order []follower) {
 			placed := f.route.needed && n.ticks >= n.ledAt+openingTicks
 			if n.ticks < f.route.blamed.until || !placed && isSlower(f, followers) {
 				d += unknownDistance
+			}
+			if f.peer == n.chain.weakest {
+				d += unknownDistance / 2
 			}
 			return d
 		}

@@ -175,6 +175,9 @@ func (n *Node) excuse(p *peer) int {
 // lags reports whether a follower is further behind than batches and distance explain.
 func (n *Node) lags(p *peer) bool { return p.route.match < n.ago(lagTicks+n.roundTripTicks).commit }
 
+// current reports whether saves could wait for a follower now.
+func (n *Node) current(f follower) bool { return f.rank <= wasLate && !n.lags(f.peer) }
+
 // demote puts a follower behind all the others for a time.
 func (n *Node) demote(p *peer, ticks int) {
 	p.route.needed, p.route.demotedAt, p.route.steadyAt = false, n.ticks, max(p.route.steadyAt, n.ticks+ticks)
@@ -183,6 +186,7 @@ func (n *Node) demote(p *peer, ticks int) {
 // chooseFeeders sets each follower's route.
 func (n *Node) chooseFeeders() {
 	followers := n.followers()
+	n.noteTightness(followers)
 	if n.noteLateness(followers); n.mend(followers) {
 		followers = n.followers()
 	}
@@ -265,10 +269,11 @@ func (n *Node) watchLag(p *peer) {
 		r.falls = 0
 	}
 	switch {
-	case behind && n.ticks < r.avoidsUntil && lag < r.lag: // So the one that it avoids was at fault.
+	case behind && n.ticks < r.avoidsUntil && lag < r.lag && !r.avoids.route.needed: // So the one that it avoids was at fault.
 		r.avoidsUntil = n.ticks + avoidingTicks
 		n.demote(r.avoids, mostStandTicks)
 	case r.falls == 0 || !n.feeds(p) || n.ticks < r.moved.until:
+	case r.feeder.route.needed && n.chain.tight && n.chain.order != nil: // Saves would still wait for it, and now for the change too.
 	case n.holdsBack(r.feeder, p):
 		r.moved.begin(n.ticks)
 		n.demote(r.feeder, r.moved.ticks+slowTicks)

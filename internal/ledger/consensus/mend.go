@@ -28,8 +28,7 @@ type trial struct {
 func (n *Node) mend(followers []follower) bool {
 	c, needed := &n.chain, n.membership.Quorum()-1
 	usable := func(i int) bool {
-		return i < len(c.order) && !n.lags(c.order[i].peer) &&
-			slices.ContainsFunc(followers, func(f follower) bool { return f.peer == c.order[i].peer && f.rank <= wasLate })
+		return i < len(c.order) && slices.ContainsFunc(followers, func(f follower) bool { return f.peer == c.order[i].peer && n.current(f) })
 	}
 	at := slices.IndexFunc(c.order[:min(needed, len(c.order))], c.overdue)
 	if c.slow = nil; at >= 0 && c.late > 0 {
@@ -51,6 +50,7 @@ func (n *Node) mend(followers []follower) bool {
 	case !c.overdue(c.order[1]): // The first passes entries on in time, so only its disk is slow.
 	case n.congested(c.order[1].peer): // Even a connection with no entries waits, so the queue is on the leader's link.
 		c.heavyUntil = n.ticks + mostStandTicks
+	case c.tight && needed > 1 && n.trails(c.order[1].peer, c.slow): // It is no quicker, and would be sent all that it lacks again.
 	case n.ticks >= max(c.full.until, c.tried.until):
 		c.trial = trial{first: c.slow, by: c.order[1].peer, since: n.ticks, from: c.slow.route.match}
 	}
@@ -64,6 +64,11 @@ func (n *Node) heldUp(spare bool) bool {
 	before := n.ago(lagTicks)
 	falling := n.chain.late >= 2*lagTicks && n.last.Index-n.commit >= before.last-before.commit
 	return spare && 2*lately*slowTicks <= usual*lateTicks || falling || n.chain.late >= steadyTicks
+}
+
+// trails reports whether a follower is at least half as far behind its feeder as that is behind the leader.
+func (n *Node) trails(p, feeder *peer) bool {
+	return 3*feeder.route.match >= 2*p.route.match+n.last.Index
 }
 
 // culprit is the receiver of a slow hop, unless that answers and gets nothing, or its feeder's last follower was slow too.

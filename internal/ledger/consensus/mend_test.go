@@ -200,3 +200,43 @@ func TestAFollowerLeavesAFeederThatKeepsUpAndPassesLittleOn(t *testing.T) {
 	require.LessOrEqual(t, most, uint64(steadyTicks))
 	require.GreaterOrEqual(t, min(m[3].node.last.Index, m[4].node.last.Index)+2, m[0].node.last.Index)
 }
+
+// tight returns a chain with no follower to spare.
+func tight(t *testing.T) (*sim, []*machine) {
+	t.Helper()
+	s, m := chained(t)
+	s.crash(m[3])
+	s.crash(m[4])
+	s.carried(m[0], 300)
+	return s, m
+}
+
+func TestWithNoFollowerToSpareTheSlowerMachineGoesLastAndStaysThere(t *testing.T) {
+	s, m := tight(t)
+	m[0].node.SetApplyTime(m[2].name, 2*time.Microsecond)
+	for _, took := range []time.Duration{4 * time.Microsecond, 2 * time.Microsecond, 0} {
+		m[0].node.SetApplyTime(m[1].name, took)
+		s.carried(m[0], lagTicks)
+		require.Equal(t, map[string]int{m[0].name + m[2].name: 50, m[2].name + m[1].name: 50}, s.carried(m[0], 50), took)
+	}
+}
+
+func TestAReplicaThatCatchesUpMovesNobodyThatSavesWaitFor(t *testing.T) {
+	s, m := tight(t)
+	m[0].node.SetApplyTime(m[1].name, 2*time.Microsecond)
+	m[0].node.SetApplyTime(m[2].name, 4*time.Microsecond)
+	m[0].node.cfg.Congested = func(name string) bool { return name == m[1].name }
+	s.starve(m[3], 0.5)
+	s.start(m[3])
+	require.Zero(t, s.carried(m[0], 2*steadyTicks)[m[0].name+m[2].name])
+}
+
+func TestWithNoFollowerToSpareTheSlowerOfTwoIsNotTriedInFirstPlace(t *testing.T) {
+	s, m := tight(t)
+	s.starve(m[1], 0.9)
+	first := s.blocked
+	s.starve(m[2], 0.7)
+	second := s.blocked
+	s.blocked = func(from, to string, sent Message) bool { return first(from, to, sent) || second(from, to, sent) }
+	require.Zero(t, s.carried(m[0], steadyTicks)[m[0].name+m[2].name])
+}
