@@ -118,6 +118,21 @@ func (n *Node) yield() {
 	}
 }
 
+// endSplit follows a request for a vote. When no voter can be spared, a term in which one refuses has no leader, and waiting for
+// its end would gain nothing. So the one with the longer log, or the earlier of two candidates, campaigns again. The other waits.
+func (n *Node) endSplit(m *raftpb.Message) {
+	n.drain()
+	if m.GetType() != raftpb.MsgVote || m.GetTerm() != n.state.Term || n.leader != raft.None {
+		return
+	}
+	heard := slices.DeleteFunc(n.succession(), func(name string) bool { return name != n.cfg.Name && n.ticks >= n.peer(name).silentAt })
+	theirs := entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	earlier := slices.Index(heard, n.cfg.Name) < slices.IndexFunc(heard, func(name string) bool { return entry.RaftID(name) == m.GetFrom() })
+	if len(heard) == n.membership.Quorum() && (theirs.Behind(n.last) || theirs == n.last && n.role == raft.StateCandidate && earlier) {
+		n.campaignSoon()
+	}
+}
+
 // Lost says that the connection from a peer has closed. If that was the
 // leader, it has most likely died, and there is no need to wait out its lease.
 func (n *Node) Lost(name string) {

@@ -117,6 +117,7 @@ func (n *Node) hearCandidate(m *raftpb.Message) {
 			n.yield()
 		}
 		n.step(m)
+		n.endSplit(m)
 	}
 }
 
