@@ -1,8 +1,11 @@
 package ledger_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,18 +18,21 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
-// countingArchive counts the packs that one replica sends.
-type countingArchive struct {
+// watchedArchive asks before one replica sends a pack.
+type watchedArchive struct {
 	*packtest.Archive
-	packs *atomic.Int64
+	before func() error
 }
 
-func (a countingArchive) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+func (a watchedArchive) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
 	if strings.HasSuffix(name, ".pack") {
-		a.packs.Add(1)
+		if err := a.before(); err != nil {
+			return err
+		}
 	}
 	return a.Archive.Put(ctx, name, content, size)
 }
@@ -36,7 +42,7 @@ func TestAFollowerSendsThePacks(t *testing.T) {
 		archive, cluster, sent := new(packtest.Archive), ledgertest.New(t, 3), map[*ledgertest.Node]*atomic.Int64{}
 		for _, n := range cluster.Nodes {
 			sent[n] = new(atomic.Int64)
-			n.Window, n.Archive = smallWindow, countingArchive{archive, sent[n]}
+			n.Window, n.Archive = smallWindow, watchedArchive{archive, func() error { sent[n].Add(1); return nil }}
 			n.Start()
 		}
 		cluster.AwaitReady()
@@ -46,6 +52,41 @@ func TestAFollowerSendsThePacks(t *testing.T) {
 		leader, followers := cluster.Roles()
 		require.Zero(t, sent[leader].Load())
 		require.Positive(t, sent[followers[0]].Load()+sent[followers[1]].Load())
+	})
+}
+
+// The replica whose turn is first cannot reach the archive here, as if it had yet to make the packs.
+func TestOneFollowerStandsInForAnotherThatSendsNoPacks(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		archive, cluster := new(packtest.Archive), ledgertest.New(t, 5)
+		var mu sync.Mutex
+		var absent *ledgertest.Node
+		var senders []*ledgertest.Node
+		var times []time.Time
+		for _, n := range cluster.Nodes {
+			n.Window, n.Archive = smallWindow, watchedArchive{archive, func() error {
+				mu.Lock()
+				defer mu.Unlock()
+				if absent = cmp.Or(absent, n); n == absent {
+					return errors.New("not yet")
+				}
+				senders, times = append(senders, n), append(times, time.Now())
+				return nil
+			}}
+			n.Start()
+		}
+		cluster.AwaitReady()
+		time.Sleep(time.Second)
+		for range 3 {
+			saveFillers(t, cluster)
+		}
+		awaitSnapshots(cluster, func(snap *store.Snapshot) bool { return snap.Archived >= 8 })
+		mu.Lock()
+		defer mu.Unlock()
+		leader, _ := cluster.Roles()
+		require.NotContains(t, senders, leader)
+		require.Len(t, slices.Compact(senders[:8]), 1)
+		require.Less(t, times[7].Sub(times[0]), 700*time.Millisecond, "it waited for its turn again")
 	})
 }
 

@@ -64,16 +64,11 @@ func (m *measurements) leader(cluster, term uint64) string {
 	return ""
 }
 
-// lastHeir names the follower that is last in the leader's order, or is empty.
-func (m *measurements) lastHeir(leader string) string {
+// heirsOf returns the followers in the leader's order.
+func (m *measurements) heirsOf(leader string) []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, name := range slices.Backward(m.heirs) {
-		if name != leader {
-			return name
-		}
-	}
-	return ""
+	return slices.DeleteFunc(slices.Clone(m.heirs), func(name string) bool { return name == leader })
 }
 
 func (m *measurements) lackedBy(name string) []entry.Mark {

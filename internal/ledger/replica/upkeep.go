@@ -34,7 +34,7 @@ func (e *engine) newUpkeep() *upkeep.Service {
 		cfg.BackupKey = func() ([]byte, error) { return e.cfg.BackupKey(e.store.Scan) }
 	}
 	peers := upkeep.Peers{
-		Links: e.peers.all, Leader: e.measured.leader, LastHeir: e.measured.lastHeir, RestoredWithout: e.measured.restoredWithout,
+		Links: e.peers.all, Leader: e.measured.leader, Heirs: e.measured.heirsOf, RestoredWithout: e.measured.restoredWithout,
 		ServedAt: func() time.Time { return *e.servedAt.Load() },
 	}
 	log := upkeep.Log{

@@ -35,8 +35,8 @@ type Peers struct {
 	Links func() map[string]*rpc.Link
 	// Leader names the leader of a term.
 	Leader func(cluster, term uint64) string
-	// LastHeir names the follower that is last in a leader's order.
-	LastHeir func(leader string) string
+	// Heirs returns the followers in a leader's order.
+	Heirs func(leader string) []string
 	// RestoredWithout names the leader of a later history that the named replica is no member of.
 	RestoredWithout func(self string, own entry.History) string
 	// ServedAt is when this replica's snapshot or one of its packs was last fetched.

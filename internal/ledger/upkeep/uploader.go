@@ -1,8 +1,10 @@
 package upkeep
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"io/fs"
+	"slices"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -10,8 +12,12 @@ import (
 	"regioncheck/internal/ledger/store"
 )
 
-// uploadRate, in bytes a second, is slower than any replica should be.
-const uploadRate = 5 << 20
+const (
+	// uploadRate, in bytes a second, is slower than any replica should be.
+	uploadRate = 5 << 20
+	// turnPause is the most time that each replica gets to begin an upload, before the next does.
+	turnPause = time.Second
+)
 
 // An uploader moves packs from the disk to the archive. Every replica has one, and all but one wait for that one's upload.
 type uploader struct {
@@ -19,6 +25,8 @@ type uploader struct {
 	purger   *store.Purger
 	peers    Peers
 	scrubber *Scrubber
+	// stoodIn is the term in which it sent the last pack in another's place, or 0. A new leader must not go on with that.
+	stoodIn uint64
 }
 
 func (u *uploader) run() { u.chores.repeat(archiveChore, u.archiveAll) }
@@ -34,29 +42,44 @@ func (u *uploader) archiveAll() error {
 	}
 }
 
-// uploads reports whether this replica is the first to send packs. That is the leader's last heir, which has the least to pass on.
-func (u *uploader) uploads() bool {
+// turn is this replica's place among those that send packs. The leader's last heir is first, since it has the least to pass on.
+// The leader is last.
+func (u *uploader) turn() int {
 	status := u.ledger.Status()
 	leader := u.cfg.Identity.Name
 	if !status.Leader {
 		leader = u.peers.Leader(status.Cluster, status.Term)
 	}
-	return cmp.Or(u.peers.LastHeir(leader), leader) == u.cfg.Identity.Name
+	heirs := u.peers.Heirs(leader)
+	if len(heirs) == 0 && !status.Leader {
+		return 1
+	}
+	return len(heirs) - 1 - slices.Index(heirs, u.cfg.Identity.Name)
 }
 
 // letUploaderGo waits a while for the next pack to be in the archive, or each replica would send it at once.
+// The last heir is often the slowest machine, and may not have made that pack yet. So if nobody begins, the next in turn
+// stands in. It then waits no more, until it finds that another has begun.
 func (u *uploader) letUploaderGo() {
 	info, _ := u.store.Snapshots.Unarchived() // Archive meets any error again
 	if info == nil {
 		return
 	}
-	patience := 2*chorePause + time.Duration(info.Bytes)*time.Second/uploadRate
-	ctx, cancel := context.WithTimeout(u.ctx, patience)
+	patience, since := 2*chorePause+time.Duration(info.Bytes)*time.Second/uploadRate, time.Now()
+	pause, term := min(patience, turnPause), u.ledger.Status().Term
+	ctx, cancel := context.WithTimeout(u.ctx, patience+time.Duration(u.turn())*pause)
 	defer cancel()
-	for ctx.Err() == nil && !u.uploads() {
-		if err := u.store.Packs().Uploaded(ctx, info); !pack.Lost(err) {
+	for ctx.Err() == nil && u.turn() > 0 {
+		_, _, err := u.cfg.Archive.Open(ctx, info.Name())
+		switch begun := !errors.Is(err, fs.ErrNotExist); {
+		case begun:
+			if u.stoodIn = 0; !pack.Lost(u.store.Packs().Uploaded(ctx, info)) {
+				return
+			}
+		case u.stoodIn == term || time.Since(since) >= time.Duration(u.turn())*pause:
+			u.stoodIn = term
 			return
 		}
-		_ = sleep.For(ctx, patience/20)
+		_ = sleep.For(ctx, min(patience/20, pause/4))
 	}
 }
