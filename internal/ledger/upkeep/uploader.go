@@ -25,8 +25,8 @@ type uploader struct {
 	purger   *store.Purger
 	peers    Peers
 	scrubber *Scrubber
-	// stoodIn is the term in which it sent the last pack in another's place, or 0. A new leader must not go on with that.
-	stoodIn uint64
+	// sentIn is the term in which it sent the last pack, or 0 if another did. One that has come to lead must not go on.
+	sentIn uint64
 }
 
 func (u *uploader) run() { u.chores.repeat(archiveChore, u.archiveAll) }
@@ -59,7 +59,7 @@ func (u *uploader) turn() int {
 
 // letUploaderGo waits a while for the next pack to be in the archive, or each replica would send it at once.
 // The last heir is often the slowest machine, and may not have made that pack yet. So if nobody begins, the next in turn
-// stands in. It then waits no more, until it finds that another has begun.
+// stands in. Whoever sent the last pack waits no more, until it finds that another has begun.
 func (u *uploader) letUploaderGo() {
 	info, _ := u.store.Snapshots.Unarchived() // Archive meets any error again
 	if info == nil {
@@ -69,15 +69,15 @@ func (u *uploader) letUploaderGo() {
 	pause, term := min(patience, turnPause), u.ledger.Status().Term
 	ctx, cancel := context.WithTimeout(u.ctx, patience+time.Duration(u.turn())*pause)
 	defer cancel()
-	for ctx.Err() == nil && u.turn() > 0 {
+	for ctx.Err() == nil {
 		_, _, err := u.cfg.Archive.Open(ctx, info.Name())
 		switch begun := !errors.Is(err, fs.ErrNotExist); {
 		case begun:
-			if u.stoodIn = 0; !pack.Lost(u.store.Packs().Uploaded(ctx, info)) {
+			if u.sentIn = 0; !pack.Lost(u.store.Packs().Uploaded(ctx, info)) {
 				return
 			}
-		case u.stoodIn == term || time.Since(since) >= time.Duration(u.turn())*pause:
-			u.stoodIn = term
+		case u.sentIn == term || time.Since(since) >= time.Duration(u.turn())*pause:
+			u.sentIn = term
 			return
 		}
 		_ = sleep.For(ctx, min(patience/20, pause/4))
