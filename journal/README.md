@@ -73,6 +73,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Streams: catching up outside the turn that commits](streams.md)
 - [The chain, and when it gives way to two branches](chain.md)
 - [Why half-idle followers fell behind, and the brake that was not kept](lagging-followers.md)
+- [While no follower is to spare](no-spare.md)
 - [Shorter entries between replicas](squeeze.md)
 - [A slow replica costs no more than a dead one](slow-leaders.md)
 - [One entry in 4 ms](entry-pace.md)

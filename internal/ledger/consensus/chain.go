@@ -180,15 +180,19 @@ func (n *Node) link(followers []follower) (order []follower) {
 		} else if next.rank > steady && i == n.membership.Quorum()-1 && last != nil {
 			last = n.relieve(last)
 		}
-		feeder := last
-		if r := &next.route; !needed && last != nil && last == r.avoids && n.ticks < r.avoidsUntil {
-			feeder = cmp.Or(last.route.feeder, last)
-		}
-		if next.route.feeder, next.route.needed = feeder, needed || last == nil; next.rank <= late {
+		if next.route.feeder, next.route.needed = n.feederOf(next.peer, last, needed), needed || last == nil; next.rank <= late {
 			last = next.peer
 		}
 	}
 	return order
+}
+
+// feederOf returns the follower before p in the chain, unless p is trying whether it does better without that one.
+func (n *Node) feederOf(p, before *peer, needed bool) *peer {
+	if !needed && before != nil && before == p.route.avoids && n.ticks < p.route.avoidsUntil {
+		return cmp.Or(before.route.feeder, before)
+	}
+	return before
 }
 
 // isSlower reports whether a follower's machine is far slower than another's, as that of a leader that has just given way is.
