@@ -52,6 +52,20 @@ Seconds to a verdict, in three runs each. Old and new ran side by side on five c
 
 In the last row the verifiers have slowed to a dial every 0.4 to 0.8 s, so the worst case is about 3.2 s. Every run was on loopback with a short log. Distance and the reading of a long log add their own time.
 
+### At e35ab547
+
+`.ci/zone` ran three times in each setting, on four cores of a machine with a load of 75 to 100, whose host took under 0.1%. The zone had the leader, a coordinator and one of five verifiers. No run lost a returned verdict.
+Its power cut kills the processes, so the kernel keeps what they had not synced.
+
+| Replicas | The zone | One restarts | Power cut |
+|---|---|---|---|
+| 3 | Silent | 2.06 to 2.18 | 2.50, 2.55, 2.55 |
+| 5 | Silent | 2.02 to 2.22 | 2.51, 2.50, 2.54 |
+| 3 | Killed | 2.04 to 2.21, and in one run **3.14** and 2.64 | 2.41, 2.34, 2.39 |
+| 5 | Killed | 2.03 to 2.22 | 2.44, 2.58, 2.43 |
+
+So 1 restart of 42 missed the 3 s. Its logs were not kept, and the cause is not known. Ten more runs of that setting, made to trace it, took 2.03 to 2.20 s and 2.37 to 2.44 s.
+
 ## Waits that stay
 
 These options were reasoned about, and not built.

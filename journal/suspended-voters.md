@@ -85,6 +85,8 @@ The silence counts from the last replica's word that it has seen the voter, whic
 It only moves the limit: a restart within about 3.4 s of the loss still waits. The cost is that a voter which is cut off for between 3.4 and 4.4 s is now suspended, and so cannot stand in for another that dies before it is back.
 A disk that finishes no write for that long is suspended too.
 
+The script then held unchanged in 4 runs of 4, and so did its control. Checks paused for at most 1.2 s. Each random simulation played 400 fresh seeds from 700000, or its usual share of them, and none failed.
+
 ## Results
 
 `.ci/zone` on real processes, from a start to the next verdict, with about 0.4 s of the script's own check. These are single runs on a machine that was heavily loaded by other work. The lost zone was silent, and had the leader and a coordinator.
