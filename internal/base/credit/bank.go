@@ -373,6 +373,8 @@ func (b *Bank) delay() time.Duration { return b.all.Lag + b.floor + 3*b.Step }
 func (b *Bank) steer(now time.Duration) float64 {
 	work := b.pace() * (1 + float64(max(b.aim, b.slack)-b.queue)/float64(2*b.delay()))
 	switch {
+	case b.Shared && b.forecast.ahead && b.queue > b.Long: // The feedback delay is slow provers', but quicker ones may be filling the queue.
+		work = min(work, b.pace()*float64(b.longest-b.queue)/float64(b.longest-b.Long))
 	case now < b.drain.cutUntil:
 		work = min(work, (1-drainDepth)*b.pace())
 	case b.drain.open():

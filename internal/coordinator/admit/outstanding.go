@@ -9,7 +9,8 @@ import (
 
 const (
 	// Each challenge that is submitted vouches for at most so many others of its second having been abandoned.
-	mostAbandoned = 2
+	// With more, slow provers that pass for those could bring more work than the ledger serves.
+	mostAbandoned = 1
 
 	// A tenant is prompt if it has no more challenges out than it got and submitted in the last promptSeconds.
 	promptSeconds = 3
