@@ -113,7 +113,7 @@ func (c *Client) keepSifting() {
 		o.mu.Lock()
 		var ended []save
 		if closed {
-			ended, o.parked = append(o.parked, o.waiting.Sift(func(save) (fair.Place, int64) { return fair.Out, 0 })...), nil
+			ended, o.parked = slices.Concat(o.parked, o.waiting.Sift(func(save) (fair.Place, int64) { return fair.Out, 0 })), nil
 		} else {
 			ended = o.sift(time.Now(), nowMs)
 		}

@@ -70,7 +70,7 @@ func TestCallersThatScatterOverCoordinatorsGetWhatTheLinkCarries(t *testing.T) {
 }
 
 // awaitedBehindABacklog submits a save that its client cannot send for some seconds. Its caller leaves when the result says.
-func awaitedBehindABacklog(t *testing.T) (client *ledger.Client, leaves *atomic.Pointer[time.Time], done <-chan error) {
+func awaitedBehindABacklog(t *testing.T) (leaves *atomic.Pointer[time.Time], done <-chan error) {
 	t.Helper()
 	client, newSave := behindNarrowLink(t)
 	for range 3 * narrowRate {
@@ -80,12 +80,12 @@ func awaitedBehindABacklog(t *testing.T) (client *ledger.Client, leaves *atomic.
 	leaves.Store(new(time.Now().Add(ledger.CallerWait)))
 	client.SubmitAwaited([]ledger.Proposal{proposal(client, "north", "bob")},
 		func(int) time.Time { return *leaves.Load() }, func(_ []int, r []ledger.Result) { result <- r[0].Err })
-	return client, leaves, result
+	return leaves, result
 }
 
 func TestABacklogGivesUpASaveWhoseCallerIsGone(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		_, leaves, done := awaitedBehindABacklog(t)
+		leaves, done := awaitedBehindABacklog(t)
 		err := <-done
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		assert.NotErrorAs(t, err, new(ledger.UnansweredError))
@@ -95,7 +95,7 @@ func TestABacklogGivesUpASaveWhoseCallerIsGone(t *testing.T) {
 
 func TestASaveIsSentWhenItsCallerReturns(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		_, leaves, done := awaitedBehindABacklog(t)
+		leaves, done := awaitedBehindABacklog(t)
 		time.Sleep(ledger.CallerWait + time.Second/2)
 		leaves.Store(new(time.Now().Add(ledger.CallerWait)))
 		returned := time.Now()

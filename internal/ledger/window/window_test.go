@@ -167,7 +167,7 @@ func TestManyClientsKeepTheirBacklogsOffAThinLink(t *testing.T) {
 }
 
 func TestACeilingEndsOnARouteThatHasGrown(t *testing.T) {
-	for _, grown := range []time.Duration{150, 300, 600} {
+	for _, grown := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
 		const rate, from, span = 5e6, 14 * time.Second, 20 * time.Second
 		var bytes float64
 		share(1, rate, func(at time.Duration) time.Duration {
@@ -177,7 +177,7 @@ func TestACeilingEndsOnARouteThatHasGrown(t *testing.T) {
 			case at < 2*time.Second:
 				return 900 * time.Millisecond
 			}
-			return grown * time.Millisecond
+			return grown
 		}, span, func(at, _ time.Duration) {
 			if at > from {
 				bytes += save
