@@ -162,3 +162,7 @@ No build of 0.8.0 has run with 1,000 verifiers at 18,000 a second, through the f
 - Judging 200 tenants' exports again took 262 s, and the run after it was cut off and played again. An export fetches each verifier's listing by itself, which probably explains its 20 s for 400 of them. The lab now makes 100 exports at once.
 - The first rehearsal on loopback never ended. Three coordinators had a sixth of a core each, and each held about 5,000 connections, whose handshakes timed out and were begun again for three minutes. With 15 tenants in place of 199 it passed. The machines showed nothing like it, and it was not examined further.
 - The cluster took 71 core-hours, and was given back.
+
+## For 0.8.0: the figures of record
+
+How does the release compare with 0.7.0 in three runs each, and which marks of the peak does it meet? A second set of 29 machines plays those runs, while the herd has its own.

@@ -162,3 +162,22 @@ Only the whole run has the leap, the ledger and the busiest verifiers at their r
 
 Does the herd hold now that a budget climbs when its queue does not come, and a backlog of saves is no longer repeated? If not, what do the budgets, the windows and the followers do in each second?
 The last collapse showed only in the whole run, so this one has the same 61 machines and seven spares, and `--metrics`.
+
+899d2b1c ran **once,** with profiles on. The gauge's median was 1,978, and hosts took 10% of it. That is a better draw than the third, so the gain is not all the code's. The cluster took 84 core-hours.
+
+**94,994 of 99,990 checks a second got a verdict, and 50,478 in a million were missed.** Nothing collapsed, all four promises held, and no cheater passed. 81.8% of the provable were confirmed, on 64 cores of coordinators and replicas.
+
+| Seconds | First saves a second | Commit, mean ms | Missed | What the metrics showed |
+|---|---|---|---|---|
+| 11 to 21 | 45,000 | 14 to 18 | 65 | No limit but on verifiers |
+| 22 to 29 | 75,000 to 114,000 | 18 to 278 | 129,000 | The leap. Followers took turns to lag, and what each sent swung threefold, as when the chain is rearranged. The leader was 40 to 55% idle. Admission limited the ledger until second 29, and repeats reached 24,000 a second |
+| 30 to 35 | About 100,000 | 28 to 41 | 34,000 | Full verifiers |
+| 36 to 47 | 70,000, 120,000, then 100,000 | 29 to 66 | 24,000 | The zone was cut off. Saves paused for 0.4 s, and no caller was told that the ledger was full |
+| 48 to 56 | About 100,000 | 30 to 39 | 18,000 | The zone was back. Its replicas closed half of their gap, and then no more |
+| 57 to 60 | 68,000 to 115,000 | 46 to 220 | 23,000 | A host took half of one of the three replicas that were up to date |
+
+Full verifiers caused 118,636 refusals, the ledger 60,074 and one subject's limit 3,210. The 28 stations were 5 to 24% idle, but for one, so the largest part was the lab's size.
+
+## The fifth question
+
+What does the release miss when the stations have room? The herd and `many-tenants` get 38 stations, and a machine for the regulator: 72 machines and six spares.
