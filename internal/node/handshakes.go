@@ -30,13 +30,13 @@ func inTurns(listener net.Listener, secure *tls.Config, atOnce int) (net.Listene
 	secure.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		conn := hello.Conn.(*turnConn)
 		owner := maphash.String(seed, web.Source(conn.RemoteAddr().String())) % handshakeOwners
-		turns, waiting := turns, conn.open
+		turns := turns
 		if identity.CallsAsNode(hello) {
-			// One that waited longer would time out halfway, and a long queue would then complete none.
-			limited, cancel := context.WithTimeout(conn.open, headerTimeout/2)
-			defer cancel()
-			turns, waiting = nodesTurns, limited
+			turns = nodesTurns
 		}
+		// One that waited longer would time out halfway, and a long queue would then complete none.
+		waiting, cancel := context.WithTimeout(conn.open, headerTimeout/2)
+		defer cancel()
 		end, err := turns.Take(waiting, strconv.FormatUint(owner, 10))
 		if err != nil {
 			return nil, err
