@@ -63,6 +63,7 @@ func (p Prover) Measure(ctx context.Context, challenge *api.Challenge, key crypt
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.ChallengeLife)
 	defer cancel()
+	defer checks.enter()()
 
 	if _, err := NewSession(challenge, signer, nil); err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ import (
 // up to longestSpin, during the spinningTime in which near verifiers finish, or during all of a proof of data.
 const longestSpin, spinningTime = 5 * time.Millisecond, 30 * time.Millisecond
 
-// spinning keeps a program that makes many checks at once from giving a core to each.
+// spinning keeps a check that tries several routes from giving a core to each.
 var spinning sync.Mutex
 
 // udpLink is one socket bound to one address, since every verifier must see
@@ -105,7 +105,7 @@ func (l *udpLink) drive(ctx context.Context, session *Session) error {
 		// A read that is already past its deadline fails even with packets
 		// waiting. After a pause of our own, those must come before any Tick.
 		const shortestRead = 500 * time.Microsecond
-		if (session.data != nil || time.Since(start) < spinningTime) && spinning.TryLock() {
+		if (session.data != nil || time.Since(start) < spinningTime) && checks.alone() && spinning.TryLock() {
 			spin(l.conn, min(longestSpin, session.Deadline()-time.Since(start)))
 			spinning.Unlock()
 		}
