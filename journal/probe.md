@@ -26,8 +26,21 @@ Each is one run of a lab cluster with Colorado's five verifiers, on three crowde
 | p99 | 121.5 ms | 148.4 ms | Side by side on that link, at 80 a second each |
 | p99 | 47.9 ms | 60.2 ms | Side by side with no limit, at 50 a second each, before the change below |
 
-**So the p99 misses the aim of a tenth, by erring high.** The command got its distance through `regionlab relay`, which adds a hop, and the lab's link runs at a higher priority on the same cores.
-In both runs the command began its slowest checks 15 ms late, which is over half of the difference. It has not been compared on cores of its own.
+**So the p99 missed the aim of a tenth, by erring high.** The command got its distance through `regionlab relay`, which adds a hop, and the lab's link runs at a higher priority on the same cores.
+In both runs the command began its slowest checks 15 ms late, which is over half of the difference.
+
+### The cause was the prover's spin
+
+The command was as late on idle cores, so the guess that it lacked cores was wrong. The Go prover let one check at a time spin on its socket, to answer sooner. While it spins, Go seems to serve the program's other sockets and timers only every 10 ms or so.
+These are side by side with the lab at 100 checks a second for 9 s, on four cores of a busy machine. The first two rows' runs alternate, as do the last's with one more of the first.
+
+| The prover | Late start at p99, ms | Confirmed of 900 | p99, ms | The lab's p99 |
+|---|---|---|---|---|
+| One check at a time spins | 14.7, 14.9, 14.7 | 645, 806, 808 | 123, 85, 77 | 91, 55, 53 |
+| An option never to spin. Not committed | 1.3, 1.2 | 900, 900 | 56, 64 | 50, 50 |
+| **None spins while checks overlap, or for a second after. Taken** | 1.3, 1.2, 1.3 | 899, 900, 899 | 55, 48, 56 | 51, 50, 51 |
+
+So it cost confirmations too, in any Go program that makes many checks at once, and an option would have left those as they were. A lone check spins as before.
 
 **A wrong guess.** The first load test put each check at a random moment of its own share of a second. Under the thin link that gave submissions a p99 of 70 ms at 165 a second, where the lab's Poisson arrivals had 101.
 A step's checks now come independently. The prober keeps the even spread, so that an outage costs checks in proportion to its length.
