@@ -17,23 +17,6 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-func TestKnownEquallySlowDisksCostElections(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 3)
-		elections := func(write time.Duration) int {
-			for _, n := range cluster.Nodes {
-				slowSyncs(n, write)
-			}
-			before := leadersSoFar(cluster)
-			longestSave(t, cluster, 10*time.Second)
-			return leadersSoFar(cluster) - before
-		}
-		require.Zero(t, elections(500*time.Millisecond))
-		count := elections(time.Second)
-		knowntest.Fails(t, "slow-disks-pass-for-hung", func(t require.TestingT) { require.Zero(t, count) })
-	})
-}
-
 // Every message waits for a core, except now and then. The leader is judged by those moments, and its followers are not.
 func TestKnownAPreferredReplicaDoesNotGetTheLeadOnStarvedCores(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {

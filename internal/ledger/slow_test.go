@@ -186,3 +186,19 @@ func TestTwoSlowDisksOfFiveCostNoMoreThanAFrozenLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestEquallySlowDisksCostNoElection(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		elections := func(write time.Duration) int {
+			for _, n := range cluster.Nodes {
+				slowSyncs(n, write)
+			}
+			before := leadersSoFar(cluster)
+			longestSave(t, cluster, 10*time.Second)
+			return leadersSoFar(cluster) - before
+		}
+		require.Zero(t, elections(500*time.Millisecond))
+		require.Zero(t, elections(time.Second))
+	})
+}

@@ -1,4 +1,4 @@
-# Disks that are all very slow pass for hung ones, and cost elections (open)
+# Disks that are all very slow pass for hung ones, and cost elections (fixed up to 1.5 s a write)
 
 **Found by** a second reader (a model) of [the leader that resigns](../lasting-faults.md), in the simulation of consensus. No run broke a promise or stopped for good.
 
@@ -19,9 +19,9 @@ The other 17 cases were the same either way, among them all in which the leader'
 **Likely cause.** `blocksAMajority` takes a commit that is 1.5 s late for one that never comes. And a voter that has just stalled counts as working, on a peer's word, for 300 ms longer than as reached.
 `hangs` holds a pre-vote back behind any write of over 2 s.
 
-**Why it stays.** No fix was tried. Such disks miss every check anyway. One could require that nothing at all has committed, and scale both limits by the time of a write.
-
 **With real replicas,** in fake time, the cause is `blocksAMajority`. Three with equal disks had 14 elections in a minute at 1 s a write, 9 at 1.5 s and none at 0.3 s. Five with disks of 0.3 to 1.4 s had 13 to 16.
-Without that rule they had none. Nor had they when it also required that nothing has committed in those 1.5 s, as `n.commit > n.ago(slowTicks).commit` does. The random simulations were not played with that.
+Without that rule they had none. Nor had they when it also required that nothing has committed in those 1.5 s, as `n.commit > n.ago(slowTicks).commit` does.
 
-**Test.** `TestKnownEquallySlowDisksCostElections`.
+**Fix.** It now requires that. A write of over 1.5 s can still pass for a hung one, and such disks miss every check anyway.
+
+**Test.** `TestEquallySlowDisksCostNoElection`.

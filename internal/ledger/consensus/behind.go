@@ -53,7 +53,7 @@ func (n *Node) Behind() (names []string) {
 // blocksAMajority reports whether this leader has long been unable to commit, while enough other voters work to do so without it.
 // Those that it reaches stay loyal, and Raft is content, though a disk among them hangs.
 func (n *Node) blocksAMajority() bool {
-	if n.ticks < n.ledAt+slowTicks || n.commit >= n.ago(slowTicks).last {
+	if n.ticks < n.ledAt+slowTicks || n.commit >= n.ago(slowTicks).last || n.commit > n.ago(slowTicks).commit {
 		return false
 	}
 	working := slices.DeleteFunc(n.active(), func(name string) bool { return name == n.cfg.Name || n.detector.silence(name) >= vouchTicks })
