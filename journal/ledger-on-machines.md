@@ -160,3 +160,43 @@ The four clusters of these sets took about 41 core-hours.
 
 The questions, written before the runs: where does the time go between the loss of the leader's zone and the first saves after it, and why do some terms have no leader? Where does a pack's upload wait?
 One machine has no stolen time and no real distance to its S3 server. Each replica logs every vote, and its queues twenty times a second.
+
+The scenario was `herd` with the full rate from second 4, and the leader's zone paused from second 9 to 14. Nothing was read back. The first five runs lasted 44 s. By mistake they also logged thousands of Raft's notes a second, which cost some CPU.
+A first start failed for lack of records, and two runs were cut short.
+
+| 70d00142 | Most that a replica's host took | Missed in a million | Longest wait, ms | Caught up, s | Why they were missed |
+|---|---|---|---|---|---|
+| | 57% | 35,339 | 1,812 | 19.6 | A starved leader, before the fault |
+| | 53% | 7,522 | 897 | 7.6 | Refusals, in the second after a leader stalled for 0.6 s and handed over |
+| | 62% | 56,428 | 2,744 | 12.5 | [A starved follower that saves needed](no-spare.md) |
+| | 31% | **0** | 570 | 5.4 | |
+| | 62% | **0** | 846 | 3.7 | |
+
+About four misses in five were refusals, and not late verdicts. On other machines, [the fixes](no-spare.md) then took turns with that build, in runs of 26 s:
+
+| | Most that a replica's host took | Missed in a million | Longest wait, ms | Caught up, s |
+|---|---|---|---|---|
+| Before | 20, 12, 36% | 0, 0, 0 | 656, 552, 617 | 4.1, 3.8, 3.9 |
+| After | 35, 36, 20% | 0, 0, 0 | 566, 606, 648 | 7.3, 3.1, 4.5 |
+| 0.7.0, once, in the whole of `herd` | 48% | 178,052 | 3,045 | Over 30 |
+
+No machine there was starved enough to need the fixes, so those runs show only that they do no harm. A fourth pair was begun and given up.
+
+### Why packs were slow to reach the archive
+
+Both runs had 100,000 a second, no fault, a window of 128 MiB and so packs of 20 MiB, of which about 2.4 were made a second. They are one run each, on different machines.
+
+| | Packs made, archived | Between two uploads | An upload | Reading one back | Missed in a million |
+|---|---|---|---|---|---|
+| Before | 48, 4 | 2.6 to 5.1 s | 0.3 to 0.7 s | 0.3 to 1.1 s | 13,974, with 71% of a replica's machine stolen |
+| With a stand-in | 70, 25 | About 1.1 s | 0.6 to 1.4 s | 0.3 to 0.9 s | 0 |
+
+**The first cause was ours.** Packs are sent by the leader's last heir, and a starved machine becomes that. This one had made 5 packs when the others had 48. Before each pack, the others waited for it as long as an upload at 5 MiB a second takes.
+Now the next in turn begins after a second, and whoever sent the last pack goes on. A replica whose turn came during another's upload also read the unfinished pack for 6 to 7 s, and now waits for it.
+
+**What is left is that packs go one at a time.** Each is sent, read back by all five replicas, and given up under the packer's lock, which takes 0.25 s. To keep up, the one S3 machine would serve 250 MB a second of reading back,
+and the backup was already 7 s behind there in the second run. Several packs at once were not built: they would take that much from the replicas' links at the very peak, to save 100 GB of disk for each hour of it.
+
+## Tenth set: the marks
+
+The question, written before the runs: which of the marks does the release meet, in turn with 0.7.0? Three groups of eight machines play one mark each, at the same time.
