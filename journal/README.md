@@ -258,6 +258,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Clients spread checks by region and load](spreading-checks.md)
 - [Admission counts the queue, and rehearses the capacity](counted-queue.md)
 - [Admission on hosts that stall](jitter.md)
+- [Admission aims at a longer queue while the load may fit](hopeful-aim.md)
 - [Evidence for ordinary bettors](ordinary-links.md)
 - [Faults that last, beside a majority that works](lasting-faults.md)
 - [An attempt to cheat with carried answers](carried-answers-attacked.md)

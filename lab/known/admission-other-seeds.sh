@@ -3,7 +3,7 @@
 . "$(dirname "$0")/lib/cluster.sh"
 cd "$lib/../../.." || exit
 failing=
-for pair in TestAWanderingCapacityIsFollowedWithoutSwinging:{5,27}; do
+for pair in TestAWanderingCapacityIsFollowedWithoutSwinging:{5,27} TestTheBacklogOfAPauseDoesNotStand:1002 TestTheBacklogOfAFailoverMayDrainSlowly:1001; do
 	name=${pair%:*}
 	said=$(CGO_ENABLED=0 go test ./internal/coordinator/admit -run "^$name\$" -seed "${pair#*:}" 2>&1) && continue
 	[[ $said == *"--- FAIL: $name"* ]] || setup_failed "$said"

@@ -92,6 +92,7 @@ type Bank struct {
 	roomy time.Duration
 	// lingered is how long every wait has been Short over lowest, the least since the demand began to fit. That counts until waryUntil.
 	lingered, lowest, waryUntil time.Duration
+	route                       route
 	cut                         cut
 	drain                       drain
 	limited                     bool
@@ -157,6 +158,7 @@ func (b *Bank) step(now, elapsed time.Duration) {
 	b.all = b.together()
 	b.service.note(b.all.Served, elapsed, int(elapsed/b.Step), b.Overflowing)
 	b.raiseCapacity(elapsed)
+	b.watchRoute(now, elapsed)
 	b.count(elapsed, before)
 	b.takeAim(elapsed)
 	rule := b.full()
@@ -307,7 +309,7 @@ func (b *Bank) full() Rule {
 	// A load just over the capacity would take many seconds to build a long queue again.
 	relapsed := b.lingered > relapseIn && b.steppedAt < b.waryUntil
 	switch {
-	case stalled || all.Backlog > LongestBacklog:
+	case stalled || all.Backlog > LongestBacklog && !b.opening():
 		return Stall
 	case b.Overflowing && b.queue > b.Short:
 		return Overflow
@@ -335,7 +337,7 @@ func (b *Bank) liveDemand() float64 {
 // fallen reports whether the open work would be late at the rate that the resource has settled at.
 func (b *Bank) fallen() bool {
 	all, s := &b.all, &b.service
-	if all.Wait-b.floor <= b.Long || s.steps[0] == 0 { // A pause says nothing of that rate.
+	if all.Wait-b.floor <= b.Long || s.steps[0] == 0 || b.opening() { // A pause says nothing of that rate.
 		return false
 	}
 	if b.queue > b.longest && all.Arrived > rush*s.rate && s.settled(2*all.Wait) {

@@ -1,0 +1,35 @@
+package credit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// After its first waits, half of the load is served for two seconds.
+func TestOnlyALeapThatLastsIsALongerRoute(t *testing.T) {
+	for name, c := range map[string]struct {
+		first   []time.Duration
+		limited bool
+	}{
+		"a route": {[]time.Duration{202 * ms}, false},
+		"a pause": {[]time.Duration{202 * ms, 50 * ms}, true},
+		"a queue": {[]time.Duration{50 * ms, 202 * ms}, true},
+	} {
+		p := carrying(1000)
+		p.Shared = true
+		for _, wait := range c.first {
+			p.play(2*p.Step, claimOf(1000, 1000, 500, wait), claimOf(1000, 1000, 500, wait))
+		}
+		slow := behind(claimOf(1000, 1000, 500, 1600*ms), 1600*ms)
+		assert.Equal(t, c.limited, p.play(2*time.Second, slow, slow).Budget > 0, name)
+		assert.Positive(t, p.play(time.Second, slow, slow).Budget, name)
+	}
+}
+
+func TestAFloodsFirstWaitIsNoFloor(t *testing.T) {
+	p, flooded := carrying(50), claimOf(2000, 2000, 100, 300*ms)
+	p.Shared = true
+	assert.Equal(t, 2*ms, p.play(2*p.Step, flooded, flooded).Floor)
+}

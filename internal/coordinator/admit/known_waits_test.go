@@ -1,0 +1,35 @@
+//go:build known
+
+package admit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/knowntest"
+)
+
+// waitsTooLong expects an admitted check to have waited for 2 s or more.
+func waitsTooLong(t *testing.T, bug string, longest time.Duration) {
+	t.Helper()
+	knowntest.Fails(t, bug, func(t require.TestingT) { require.Less(t, longest, 2*time.Second) })
+}
+
+func TestKnownQuickerProversOvertakeSlowOnesAndQueue(t *testing.T) {
+	waitsTooLong(t, "provers-overtake", overtaking(1800*ms))
+}
+
+// Answers come in bursts, as they do while the leader tries other routes for its entries.
+func TestKnownAFallToAThirdQueuesTooLong(t *testing.T) {
+	s := sim{link: 2400, narrowed: 800, distance: 24 * ms, hold: 100 * ms, patient: true, relayStalls: stolen(0, 0.5, 100*ms)}
+	large, _ := s.beside(steady(0, 10, 2000))
+	waitsTooLong(t, "capacity-falls", large.longest())
+}
+
+func TestKnownSlowProversQueueOnAStarvedCoordinator(t *testing.T) {
+	s := sim{cores: 1500, taken: 0.8, coordinators: 1, hold: 10 * time.Second}
+	large, _ := s.beside([][2]float64{{0, 0}, {1, 3000}, {15, 3000}, {15, 0}, {25, 0}})
+	waitsTooLong(t, "slow-rush", large.longest())
+}
