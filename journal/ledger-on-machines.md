@@ -164,13 +164,13 @@ One machine has no stolen time and no real distance to its S3 server. Each repli
 The scenario was `herd` with the full rate from second 4, and the leader's zone paused from second 9 to 14. Nothing was read back. The first five runs lasted 44 s. By mistake they also logged thousands of Raft's notes a second, which cost some CPU.
 A first start failed for lack of records, and two runs were cut short.
 
-| 70d00142 | Most that a replica's host took | Missed in a million | Longest wait, ms | Caught up, s | Why they were missed |
-|---|---|---|---|---|---|
-| | 57% | 35,339 | 1,812 | 19.6 | A starved leader, before the fault |
-| | 53% | 7,522 | 897 | 7.6 | Refusals, in the second after a leader stalled for 0.6 s and handed over |
-| | 62% | 56,428 | 2,744 | 12.5 | [A starved follower that saves needed](no-spare.md) |
-| | 31% | **0** | 570 | 5.4 | |
-| | 62% | **0** | 846 | 3.7 | |
+| Most that a replica's host took, at 70d00142 | Missed in a million | Longest wait, ms | Caught up, s | Why they were missed |
+|---|---|---|---|---|
+| 57% | 35,339 | 1,812 | 19.6 | A starved leader, before the fault |
+| 53% | 7,522 | 897 | 7.6 | Refusals, in the second after a leader stalled for 0.6 s and handed over |
+| 62% | 56,428 | 2,744 | 12.5 | [A starved follower that saves needed](no-spare.md) |
+| 31% | **0** | 570 | 5.4 | |
+| 62% | **0** | 846 | 3.7 | |
 
 About four misses in five were refusals, and not late verdicts. On other machines, [the fixes](no-spare.md) then took turns with that build, in runs of 26 s:
 
@@ -195,8 +195,67 @@ Both runs had 100,000 a second, no fault, a window of 128 MiB and so packs of 20
 Now the next in turn begins after a second, and whoever sent the last pack goes on. A replica whose turn came during another's upload also read the unfinished pack for 6 to 7 s, and now waits for it.
 
 **What is left is that packs go one at a time.** Each is sent, read back by all five replicas, and given up under the packer's lock, which takes 0.25 s. To keep up, the one S3 machine would serve 250 MB a second of reading back,
-and the backup was already 7 s behind there in the second run. Several packs at once were not built: they would take that much from the replicas' links at the very peak, to save 100 GB of disk for each hour of it.
+and the backup was already 7 s behind there in the second run. Several packs at once were not built: they would take that much from the replicas' links at the very peak, to save about 130 GB of disk for each hour of it.
 
 ## Tenth set: the marks
 
 The question, written before the runs: which of the marks does the release meet, in turn with 0.7.0? Three groups of eight machines play one mark each, at the same time.
+
+The new code is cac6aa10, which lacks the last changes for slow disks and for routes that grow. It played real records. 0.7.0 has its own client and admission (the driver of 4447f00a) and random bodies. Every verdict of every run was read back. Rows are in the order played.
+Hosts took more here than in most sets, and from the load's machines too: up to 78% of one in the first table.
+
+| `herd` at 100,000 a second | Hosts took of the five replicas, % | Missed in a million | Before the fault | While away | After | Longest wait, ms | Caught up, s | Bytes |
+|---|---|---|---|---|---|---|---|---|
+| New | 51, 9, 48, 12, 7 | **0** | 0 | 0 | 0 | 604 | 16.5 | 720 |
+| 0.7.0 | 41, 2, 11, 14, 6 | 245,276 | | | | 1,696 | Over 30 | 1,705 |
+| New | 36, 38, 31, 5, 24 | **36,149** | 175,877 | 0 | 0 | 2,779 | 9.8 | 795 |
+| 0.7.0 | 39, 32, 29, 67, 60 | 390,656 | | | | 5,494 | Over 30 | 1,686 |
+| New | 59, 56, 41, 66, 60 | **340,701** | 661,142 | 210,315 | 298,060 | 3,661 | Over 30 | 804 |
+| 0.7.0 | 27, 39, 31, 16, 62 | 389,169 | | | | 5,224 | Over 30 | 1,602 |
+
+| With the archive, the backup and the index | Hosts took, % | Missed in a million | Before the fault | While away | After | Longest wait, ms | Caught up, s | Bytes | Most packs made, archived |
+|---|---|---|---|---|---|---|---|---|---|
+| New | 22, 31, 14, 51, 48 | **130,196** | 17,771 | 353,153 | 125,750 | 4,041 | Over 30 | 1,382 | 88, 23 |
+| 0.7.0 | 73, 19, 40, 38, 22 | 611,260 | | | | 1,649 | 27.9 | 2,444 | 22, 13 |
+| New | 20, 9, 5, 42, 29 | **153** | 0 | 808 | 0 | 840 | 14.7 | 1,436 | 102, 44 |
+| 0.7.0 | 26, 10, 16, 42, 8 | 515,189 | | | | 1,143 | Over 30 | 2,403 | 36, 11 |
+| New | 50, 13, 7, 60, 14 | **29,491** | 84,109 | 64,426 | 0 | 2,191 | Over 30 | 1,396 | 99, 24 |
+
+The window was 128 MiB. 0.7.0's third run was given up, to free the machines.
+
+| No fault | Saved a second | Most that a replica's host took, % | A load machine's, % |
+|---|---|---|---|
+| New, asked for 230,000 as in `herd` | 84,668; 115,306; 169,500 | 63, 41, 45 | 81, 62, 31 |
+| 0.7.0 | 99,810; 59,952; 80,886 | 51, 43, 49 | 71, 60, 60 |
+| New, asked for 240,000 in equal thirds, with random bodies | 109,676; 167,848; 101,843 | 52, 64, 67 | 43, 64, 57 |
+| 0.7.0 | 90,184; 96,378; 119,831 | 61, 75, 55 | 70, 56, 59 |
+
+The second form was added after the first had measured its busiest load machine: in its second run four refusals in five were for that machine's cores. Under that overload the busiest replica sent 679 to 1,656 bytes a save.
+
+The three clusters of the last two sets took about 72 core-hours.
+
+### The marks
+
+| Mark | | Designs, by the medians of their runs here | Cause |
+|---|---|---|---|
+| 100 missed in a million | **Missed:** met in one run of three | Two feeders (0.7.0) 389,169, and the chain 36,149. [With a brake](#seventh-set) 4,242, and without 23 | 1 to 3, below |
+| Caught up in 25 s | Met in two of three | In Raft's turn (0.7.0) over 30 s, and beside it 16.5. [With no pace](#fifth-set-why-a-half-idle-follower-falls-behind), 13 to over 18 | 2 |
+| The same with the archive | **Missed:** no run had under 153, and one caught up | 0.7.0, whose leader sends packs, 515,189 and 611,260. With a follower sending them, 29,491 | 1 to 4 |
+| 200,000 a second, or twice 0.7.0's | **Missed** here: 1.4 and 1.1 times. [On one machine](ledger-at-100000.md) 283,000 against 166,000 | 0.7.0 80,886 and 96,378. The chain 115,306 and 109,676. [Always four connections](#sixth-set) 169,227 against 167,421 | 2, and the load's machines |
+| 900 bytes a save | **Met** at 100,000 a second: 720 to 804. A follower that fed returning replicas averaged 1,034 in one run | Two feeders 1,686, and the chain 795 | |
+
+### What stands in the way
+
+1. **One slow second brings refusals.** Of the second new run's 229,000 misses, all came before the fault, and 152,000 were refusals. In the third, admission let in about 33,000 a second while the middle check waited 100 to 220 ms and each replica used about one core.
+   Its machines had lost 41 to 66%, so the ledger could not have saved all. But it saved 75,000 to 80,000 on them later in the same run, so admission probably refused far too many. That was not traced.
+2. **A starved machine carries little, however idle it is.** Replicas used 1 to 3 of their 8 cores at every limit. With half of a machine stolen, pings to it queued for up to 200 ms and single writes took as long. While [no follower is to spare](no-spare.md) it is the limit.
+   The first run lost half of two machines and missed none, since the chain and the lead could go round them.
+3. **A survivor that lags.** In the first run with the archive, the furthest follower was 389,000 saves behind when the zone was lost, and saves stopped for about 2.5 s. Only [a brake](lagging-followers.md#the-brake) could prevent that, and it refuses as many.
+4. **Packing and the backup** add about 30 µs to the five replicas' 70 for a save, and double what the leader sends. Packs still reach the archive at a quarter to two fifths of their rate, [one at a time](#why-packs-were-slow-to-reach-the-archive). So the stand-in removed the worst case, and not the limit.
+5. **The chain's changes cost time when no follower is at fault.** In a run of the whole herd, commits took 120 to 280 ms for six seconds after the leap, beside idle replicas, while followers changed places. A new route starts on a cold connection, and is sent all that was in flight.
+   Whether the changes caused that wait is not known. [On a link that falls to a third](bugs/capacity-falls.md) they cost a quarter of the service.
+
+### Why the stored record stayed at about 700 bytes
+
+Its floor is 426 bytes of signatures, key and nonce. Of the rest, 108 name the picks and bind their positions. [Taking those from the catalog](compact-record.md#why-not-600) would give about 610, but no record could then be read or verified alone.
+The limit was the links between replicas, and there [repeats are left out](squeeze.md), which gives about 650 with no new stored format. A pack is about two thirds of the log that it replaces.

@@ -3,7 +3,7 @@
 ## The problem
 
 With a zone away, and until its replicas have caught up, every save waits for all three machines that are left. [On machines](ledger-on-machines.md#ninth-set) each replica logged its votes, and its queues twenty times a second.
-The guesses were split terms, a survivor that lags, and a needless change of leader. None of them was in these five losses of the leader's zone.
+The guesses were split terms, a survivor that lags, and a needless change of leader. None of them was the cause in these five losses of the leader's zone.
 
 Each took one term. In the worst run, where one survivor's host took 62% of its machine, the time went so:
 

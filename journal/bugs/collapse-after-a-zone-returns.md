@@ -85,7 +85,7 @@ It was not traced. These are the logs' times after the cut, which took the leade
 | 3.6 | It hands over, since its cost is 226 ms against 52. replica-3 leads 0.1 s later, and stays |
 | 4.2 | The two lost replicas are suspended |
 
-So most of the pause came after the election. That fits a survivor that was behind, since all three were needed. The branch `ledger-thin-feeder` (8b5b7013) has a fix for one way in which that happens. The slow end, until second 42, had 120,000 checks in flight, and may be the collapse above.
+So most of the pause came after the election. That fits a survivor that was behind, since all three were needed. It also fits a starved first follower. Both of those, and the terms with no leader, [have since been worked on](../no-spare.md). The slow end, until second 42, had 120,000 checks in flight, and may be the collapse above.
 
 ## What to do next
 
