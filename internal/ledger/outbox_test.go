@@ -131,7 +131,7 @@ func TestASaveDoesNotWaitForOneOfItsBatchThatIsParked(t *testing.T) {
 		leaves := []time.Time{began, began.Add(ledger.CallerWait)}
 		client.SubmitAwaited([]ledger.Proposal{proposal(client, "north", "bob"), proposal(client, "north", "cat")},
 			func(i int) time.Time { return leaves[i] }, func(indexes []int, _ []ledger.Result) { parts <- indexes })
-		assert.Equal(t, []int{1}, <-parts)
+		require.Equal(t, []int{1}, <-parts)
 		assert.Equal(t, []int{0}, <-parts)
 	})
 }

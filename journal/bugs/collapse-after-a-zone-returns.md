@@ -1,6 +1,7 @@
 # Verdicts collapse once a backlog is longer than callers wait
 
-**Found by** a run of `herd` on 61 machines at 29b16a4b, and traced by a developer (a model). **Partly fixed in dd6e9816.** No second reader has seen the fix, and `herd` has not been run with it.
+**Found by** a run of `herd` on 61 machines at 29b16a4b, and traced by a developer (a model). **Fixed** in two steps. The first, dd6e9816, was not enough. The lead (a model), who did not write it, read it and found no fault.
+[The second](#the-second-fix) is 2d7821e3, and has had no second reader.
 
 **How it showed.** From second 56, nine seconds after a zone's return, verdicts fell from 86,000 a second to 5,000, with 150,000 checks in flight. They rose to 19,000 for two seconds, stayed near 4,500 from second 63 to 77, and ended with a burst of 14,000 at second 79. The load had ended at 60. Submissions took up to 26 s.
 
@@ -37,7 +38,7 @@ Before the fix, A stays at 10,000 repeats and 5,000 verdicts a second on an idle
 
 Counting repeats was not kept. It adds nothing to the fix here, and [has cost elections](admission-other-seeds.md).
 
-## Fix
+## The first fix
 
 A save that has waited 750 ms goes after its tenant's others, so the ledger serves callers that are still there. It still counts in the backlog that admission reads, and ends with its life of 5 s.
 
@@ -87,8 +88,73 @@ It was not traced. These are the logs' times after the cut, which took the leade
 
 So most of the pause came after the election. That fits a survivor that was behind, since all three were needed. It also fits a starved first follower. Both of those, and the terms with no leader, [have since been worked on](../no-spare.md). The slow end, until second 42, had 120,000 checks in flight, and may be the collapse above.
 
-## What to do next
+## The second fix
 
-1. Run `herd` with the fix, and record each second's first saves, repeats, windows and followers' lag. Run `thin-ledger` and `lab/known/capacity-falls.sh` too, which have not been run with it.
-2. Have a repeat return to the coordinator that has its save. `issued.take` in the Go client forgets that on purpose, so a check is judged and sent once for each try. This is the part that should help on a full link. It was not built.
-3. If all that is in flight has been saved while its callers were away, the window can still fall to its least. Counting repeats would cure that, if it can be made safe for thin links.
+New metrics showed three more causes, on real processes. The scenario is the one above at half its size: 12 coordinators, 600 checks a second, and 4 Mbit/s, which carries about 500 saves a second.
+
+1. **The backlog was on the link.** Twelve least windows alone are half a second of it, and the windows followed the queue that they made. At a round trip of 1.5 s, 226 first saves a second gave no verdict at all.
+   A [ceiling](../../internal/ledger/window/ceiling.go) now cuts the window once every answer of a round has taken 400 ms more than the route. With 21 clients on a modelled link, the longest round trip fell from 5 to 12 s to under 0.5 s, at full use.
+2. **Saves whose callers had left were still sent.** Clients shun a coordinator that says `unavailable`, so most coordinators had only such saves, and going last held none back. Those near expiry never went last, and dead ones stayed for 20 s.
+   The coordinator now tells its [outbox](../../internal/ledger/outbox.go) until when each save is awaited. One with under two round trips left is parked. It is sent if its caller returns, and given up 600 ms after that caller left.
+3. **A verdict waited for its whole batch.** Once a backlog is reordered, one save that is held back makes the others' callers miss their answers, and each of those comes back as a repeat. The first fix had brought this in. Results are now passed on in parts.
+
+### Each change by itself
+
+The runs shared four cores with the lab, and those were 80 to 95% busy in the backlog. Hosts took 0%, and 3% in one run. "First saves" is the mean over the seconds with a backlog, outside the pause.
+The switches are in 4ce02b37, on the branch `collapse-trials-3`. All of its rows also have the sifting that ends dead saves on time and puts expiring ones last, and some later changes to admission. Those were not run alone.
+
+| 4 Mbit/s | Verdicts | Longest wait, s | Challenges with a verdict | First saves a second | Repeats among saves |
+|---|---|---|---|---|---|
+| Before | 4,198 and 5,223 | 52.8 and 47.4 | 51 and 59% | 129 | 63% |
+| Results in parts, alone | 6,962 | 46.3 | 87% | 146 | 63% |
+| Parking alone | 7,626 | 41.8 | 91% | 177 | 48% |
+| The ceiling alone | 9,949 | 22.6 | 100% | 227 | 45% |
+| The ceiling and parking | 12,522 | 23.2 | 100% | 287 | 27% |
+| **All three (kept)** | 13,529 and 13,337 | 13.7 and 14.2 | 100% | 357 and 373 | 15 and 13% |
+| Those, and no hedges after an `everywhere` | 12,739 | 13.3 | 100% | 353 | 15% |
+| That, and a repeat returns to its coordinator | 14,058 | 14.2 | 100% | 373 | 10% |
+
+At 6 Mbit/s, in one pair, verdicts rose from 7,763 to 20,267, and the longest wait fell from 30.4 to 13.6 s.
+
+**The wrong guess was that repeats must be steered.** For that trial a late submission got `unavailable` with `everywhere`, and the Go client then came back to the same coordinator without shunning it.
+It saved a sixth of the coordinators' CPU in that run, and no wait. It would change the API and three libraries, and do nothing for plain HTTP or one URL. So it was not kept, and the clients are unchanged.
+
+### What failed
+
+All but the first and the last are in da2030e1, on the branch `collapse-trials-2`, though the ceiling changed a little between them. Each ran once. None passed results on in parts.
+
+| Trial | Verdicts | Longest wait, s | |
+|---|---|---|---|
+| Give up after 2.1 s with no parking, under a first ceiling | 5,749 | 37.2 | Hopeless saves still filled the link, and the ceiling took their queue for the route |
+| Park at one round trip, under a ceiling that is set anew each round | 12,925 | 22.7 | That ceiling starves a client behind others' queue, and on a route that has grown by 300 ms |
+| That, with no hedges after an `everywhere` | 13,614 | 19.2 | |
+| That, with repeats that return instead | 12,382 | 20.0 | |
+| The oldest challenge first in any backlog | 9,112 | 25.6 | |
+| That, with both changes to the client | 12,555 | 21.3 | |
+| End the ceiling when the rate halves or doubles | 12,257 | 21.0 | A small client's rate is noisy, so the round trip swung from 0.3 to 0.8 s |
+
+Counting repeats for the window was not needed. Once they are few, it does not fall to its least.
+
+### What it costs
+
+- A save that a backlog gives up is judged again at its caller's next try.
+- On a route that has grown by 200 to 400 ms since the client began, a ceiling cuts too deep, and rises by a sixteenth a round. A modelled full link at 300 ms then carried 91%.
+- A route that grows by over 400 ms carries less for three rounds.
+
+### Other runs
+
+| Run, on four cores | Result |
+|---|---|
+| The drill `rush`, twice | It held. The worst second had 688 and 647 verdicts, and the median 764 and 842 |
+| `thin-ledger` at an eighth of its load and link, once | Every challenge got a verdict. At the peak a submission took 173 ms at most. It was not run before the fix |
+| `failover --scale 0.1`, before and after | 1,194 and 1,110 missed, of 39,599. A killed coordinator cost none in either |
+| A route between replicas that grows to 202 ms | Asks are refused with the ceiling (4,862), without it (11,746 and 5,368), and with no save going last (5,806 and 5,578). So the cause is elsewhere |
+
+[`herd`](../where-the-time-goes.md#the-fourth-question) was then played once, at 899d2b1c, and did not collapse. That commit has other fixes too, and no long backlog came, so the run does not show this one's share.
+
+## What is left
+
+- **Admitted checks still wait up to 14 s** in this scenario, where the aim is 2. The pause is 5 s of that. The rest is a backlog that is served at about the link's rate: admission let in 600 slow provers a second, twice in a run, with no limit until their saves queued.
+- A check that is overtaken in one try has no better place in its next, until its challenge has 15 s left.
+- Refusals of a lapsed lease are tried at other coordinators at once, so during the pause `unavailable` reached 7,000 a second.
+- `pauses` and `lab/known/capacity-falls.sh` were not run with the fix.
