@@ -10,8 +10,9 @@ About twenty known issues were marked as having no test. A model compared the re
 
 ## The choice
 
-Each new test is a script in the simulation or in fake time, and pins no seed, so a change elsewhere should not end it. Each has a control, which differs only in the trigger and must pass.
-[lab/known](../lab/known/README.md#the-test-of-each-known-issue) lists them. One bug was [fixed instead](bugs/deleted-rows-stop-a-replica.md).
+Each new test is a script in the simulation or in fake time, so a change elsewhere should not end it. Each has a control, which differs only in the trigger and must pass.
+The exception is [a bug whose cause is not traced](bugs/a-voter-waits-after-forces.md), whose test plays its seed.
+[lab/known](../lab/known/README.md#the-test-of-each-known-issue) lists them. Three bugs were fixed once a test had shown their causes: [deleted rows](bugs/deleted-rows-stop-a-replica.md), [a crowd of handshakes](bugs/crowd-of-clients-never-connects.md) and [slow disks](bugs/slow-disks-pass-for-hung.md).
 
 A control does not prove the cause. So for three tests the supposed cause was also taken out of the product, and that corrected two of them:
 
@@ -21,9 +22,9 @@ A control does not prove the cause. So for three tests the supposed cause was al
 | [A preferred replica](bugs/placement-on-starved-cores.md) | It still failed. There is a second cause |
 | [Slow disks](bugs/slow-disks-pass-for-hung.md) | No elections. The simulation of consensus had none either once replicas were told how long writes take, so it seemed to be that rig's artefact. Real replicas in fake time showed it at once |
 
-## What could not be reproduced
+## What got no test
 
-These keep their †. All tries were in fake time with three replicas, unless they say otherwise.
+These keep their †. The tries were in fake time, unless they say otherwise. The other rows with a † were not tried here.
 
 | Known issue | Tried | Result |
 |---|---|---|
@@ -33,3 +34,6 @@ These keep their †. All tries were in fake time with three replicas, unless th
 | Reads get retry-later for minutes, with an archive and starved cores | 64 callers, look-ups of 0.75 to 1.2 s, and every spare core held in steps of 120 to 400 ms | They got at least 83% of the answers that 16 places have room for. So it is not the look-ups' line. [The throttle](bugs/lookups-behind-polite-work.md) is the likelier cause, and has its test |
 | Elections, with heavy reads on a full link and starved cores | All traffic held for 100 to 400 ms at a time, for two thirds of the time | One election in four runs with reads, and none in four without. That is too rare for a test, and a held link is no starved core |
 | The same | [The first sighting's recipe](bugs/full-link-on-starved-cores.md) in real time: three copies of the test on each core, under the race detector | It is still there: 20 of 24 clusters failed. With half as many clusters none of 12 did. That depends on the machine's speed, so it is no test for CI |
+| Elections on disks that take over 1.5 s, since the fix | 18 runs of a minute: three or five replicas, 1.6 to 3.75 s a write, even or uneven | No new leader in 16. The other two had two each, but began with the slowest disk at the leader. A leader's crash was not played |
+| The backup stays minutes behind | Two minutes of saves and packing, with a share of the bucket's requests failing at random | At 12 to 13% it ended 26 to 110 s behind with a new leader every 5 s, and 1 to 65 s without. At a quarter it was 89 s or more either way. So it is still there |
+| The same | Every third, fifth, seventh or tenth request fails, with and without packing | At every third nothing was shipped either way, and from every fifth on it kept up in 23 of 24 runs with packing. So no test isolates a cause. This bucket lacks a real client's retries |

@@ -4,4 +4,4 @@
 - **Shows:** the voters are a and c, and b is a learner. All run and hear each other. The log of c ends in an earlier history, and is committed further than a's. It waits for the word of a and b, while a campaigns for ever.
   No replica states a problem, and the simulation's remedies, which follow the replicas' messages, do not bring service back.
 - **Cause:** not traced. It may be a form of [forces in a row](forces-in-a-row-stop-the-ledger.md).
-- **To see it:** `go test ./internal/ledger/consensus -run 'TestRandomOperations/1_founders_and_2' -first-seed 920050 -seeds 1`
+- **Test:** `TestKnownOneOfTwoVotersWaitsForTheOtherAfterForcesAndRestores` plays that seed.
