@@ -1,6 +1,6 @@
 # A limit outlasts the leap
 
-**Found by** the whole `herd` on 61 machines, at 29b16a4b. One developer (a model) traced it. **Open.** Two cures wait on the branch `w/leap`: ba30cbe8 and ba6db1d3.
+**Found by** the whole `herd` on 61 machines, at 29b16a4b. One developer (a model) traced it. **Fixed** since, as [a later entry](../hopeful-aim.md) says. The rest describes the time before.
 The run kept no trace of the bank, so **the rules below were found in the simulation,** with the order of events taken from the run's logs. No cure has run on machines.
 
 ## What shows
