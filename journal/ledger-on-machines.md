@@ -253,7 +253,7 @@ The three clusters of the last two sets took about 72 core-hours.
 3. **A survivor that lags.** In the first run with the archive, the furthest follower was 389,000 saves behind when the zone was lost, and saves stopped for about 2.5 s. Only [a brake](lagging-followers.md#the-brake) could prevent that, and it refuses as many.
 4. **Packing and the backup** add about 30 µs to the five replicas' 70 for a save, and double what the leader sends. Packs still reach the archive at a quarter to two fifths of their rate, [one at a time](#why-packs-were-slow-to-reach-the-archive). So the stand-in removed the worst case, and not the limit.
 5. **The chain's changes cost time when no follower is at fault.** In a run of the whole herd, commits took 120 to 280 ms for six seconds after the leap, beside idle replicas, while followers changed places. A new route starts on a cold connection, and is sent all that was in flight.
-   Whether the changes caused that wait is not known. [On a link that falls to a third](bugs/capacity-falls.md) they cost a quarter of the service.
+   Whether the changes caused that wait is not known. Another developer (a model) had the leader's link [fall to a third](bugs/capacity-falls.md): 450 to 690 verdicts a second were served as built, and 720 to 830 with the routes frozen.
 
 ### Why the stored record stayed at about 700 bytes
 
