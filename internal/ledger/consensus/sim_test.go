@@ -55,7 +55,9 @@ func (d *disk) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
 func (s *sim) write(m *machine, w Write) {
 	d, noted := m.disk, m.noteOf(w)
 	if d.state, m.view, m.progress = w.State, w.View, noted; w.Abandon {
-		d.beyond, d.damaged, m.forgetful = nil, nil, true
+		if d.beyond, d.damaged, m.forgetful = nil, nil, true; s.foreign(m) {
+			s.noteLostDisk(m)
+		}
 	}
 	if w.Install != nil {
 		s.install(m, w.Install.Snapshot.(snapshot))
@@ -295,7 +297,8 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	if m.node.emptied && !status.Recovering && m.node.last.Index > 0 && m.node.gap == nil && !s.operated {
 		s.violate("%s says that it has caught up, and still counts as a lost disk", m.name)
 	}
-	m.forgetful = m.forgetful && (status.Recovering || s.rules.skipRecovery && len(m.disk.entries) < len(s.committed))
+	// A force ends a recovery, but gives nothing up until it commits.
+	m.forgetful = m.forgetful && (status.Recovering || (s.rules.skipRecovery || s.forcing()) && len(m.disk.entries) < len(s.committed))
 }
 
 func (s *sim) sendAll(from *machine, messages []Message) {
