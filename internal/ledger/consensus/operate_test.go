@@ -251,7 +251,7 @@ func (s *sim) restore(from, to *machine, coordinatorRuns bool) {
 	if coordinatorRuns && from.name != "" {
 		s.start(from)
 		s.tellMark(from)
-		known = from.node.commit
+		log, known = slices.Clone(from.disk.entries), from.node.commit // The start may have finished a write.
 		if at := s.mark.Position; known < at.Index && from.node.holds(at) && same(log[at.Index-1], s.signed[entry.Position{Term: uint64(at.History()), Index: at.Index}]) &&
 			!entry.HistoryOf(from.term()).Replaces(at.History()) {
 			s.violate("backup: it lacks entry %d, which a coordinator was given and is on the disk of %s", at.Index, from.name)
