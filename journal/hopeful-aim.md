@@ -92,3 +92,9 @@ The cost: a real fall that begins with such a leap is refused up to 2 s later. T
 - A deficit that lasts is either refused or late, and both are misses. The first limit in the herd is now the ledger's slow seconds.
 - The bank has more rules than anybody can hold in mind, and [its tests fail with other seeds](bugs/admission-other-seeds.md) as often as before.
 - [A fall to a third](bugs/capacity-falls.md#in-080) and [slow provers](bugs/slow-rush.md#in-080) have their own entries.
+- On machines whose hosts took 41 to 66%, the ledger's driver was later [held to 33,000 a second for 13 s](ledger-on-machines.md), where they could save over twice that. It was not traced.
+
+## The drill
+
+`rush` is unchanged. On 37d455ed, alone on three cores, it held in three runs of three, whose worst seconds had 82 to 87% of the median's verdicts.
+Two earlier runs on 3e5b96cb both failed, with seconds of under half. They shared three cores with each other and with the compiler, and a refusal took 160 to 220 ms at the median, where it takes 2. They were not repeated in that way.

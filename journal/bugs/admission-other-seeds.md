@@ -55,3 +55,15 @@ The fourth fix made that test fail on its usual seed. A weight was then tuned, o
 **On new seeds.** Another developer (a model) played the whole package on the seeds 1001 to 1024, to which nothing was tuned. All pass on 23. `TestAHerdThatFitsIsNotRefused` fails on 1020, which was not traced.
 
 **Test.** `lab/known/admission-other-seeds.sh` is expected to fail. `TestSeedsThatShowedFlaws` plays one seed for each fixed cause.
+
+## In 0.8.0
+
+The count of 23 in 24 is out of date: the tests of [stalling hosts](../jitter.md) came later, and sit near their limits. A developer (a model) played the tests of queues, without those of slow provers and the longest one, on two seeds to which nothing was tuned.
+
+| Tests that fail | Seed 1001 | Seed 1002 |
+|---|---|---|
+| Before [the longer aim](../hopeful-aim.md) | 7 | 7 |
+| With it | 8 | 7 |
+
+Most fail alike in both, and narrowly: up to 2.5% refused where none may be, a p99 of 320 to 550 ms for 300, or a wait of 2.2 s for 2. With the longer aim `TestALoadReturnsAsSoonAsItsConnectionsCarryIt` fails on both, at 98.4 and 98.6% for 99, and a budget after a stall serves 92.6% for 97 on one.
+**So a pass on the usual seed shows little.** `TestDraws` compares designs on as many new seeds as are wanted.

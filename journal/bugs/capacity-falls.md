@@ -60,3 +60,26 @@ The first five were measured only together. The p99 fell from 16.0 s with 8 new 
 
 **Open.** A fall that drops no packets, as behind a deep buffer or a proxy, or in a disk's speed, is still refused only after about 2 s. Only Linux counts resent bytes.
 `TestKnownAFallThatLosesNoPacketsIsRefusedLate` is expected to fail. After a fall the budget also swings for about half a minute, with waits of up to 0.9 s, so `lab/known/capacity-falls.sh` stays. Of two runs of that load, one held, and one had a late election.
+
+## In 0.8.0
+
+**The mark is missed:** no admitted check should wait 2 s, and 95% of what fits should be served. One developer (a model) played three replicas and two coordinators as real processes, two clusters at once on three cores.
+Under 2,000 checks a second the links fall from 1.11 to 0.37 MB/s, which carries about 830. The host stole 0.2% during the last set. No challenge expired and the lead never moved.
+
+| Longest wait, and the share of 830 served in 10 to 14 s. Every run | The link drops packets | It has a deep buffer |
+|---|---|---|
+| Before the collapse's cures | 2.74 s, 77% | 2.84 s, 61% |
+| That, and no link is spread | 2.10 s, 78% | 2.78 s, 81% |
+| That, but the followers' routes are frozen | 2.02 s, 94% | 1.40 s, 90% |
+| Both | 2.70 s, 83% | 2.06 s, 99% |
+| Refusals from a queue of 450 ms, for 900 | 2.78 s, 73% | 2.26 s, 65% |
+| With those cures, aiming at 60 ms | 2.18 s, 62%; 2.17 s, 59% | 2.01 s, 58%; 2.08 s, 73% |
+| With those cures, aiming at 180 ms | 2.16 s, 72%; 2.08 s, 79% | 2.32 s, 79%; 2.12 s, 81% |
+| **37d455ed** | **1.96 s, 79%; 2.04 s, 78%; 2.36 s, 83%** | **2.56 s, 75%; 2.25 s, 80%; 2.02 s, 84%** |
+
+0.7.0 took turns with the last row, but has no chain, and refused asks before the fall in all six runs. At half of the load it did so again in one run of two. In the other, behind the deep buffer, checks waited 5.7 s and 272 a second were served.
+At 1,100 a second this design waited 2.9 and 3.1 s, and 1.1 to 1.7 s in four runs on the fuller cores, two of them with no spreading.
+
+**The cause is not that refusals begin late:** beginning at half of the queue gained little. They begin with 1.2 to 1.4 s of work open, and the service then drops below what the link carries.
+The leader cannot tell its own full link from a slow follower. It tries a second follower and swaps the two, and each change sends the queue again. Freezing the routes is no cure, since a slow follower would then hold saves up for good.
+The next step is a better sign that the queue is on the leader's own link, in `consensus/mend.go`. `TestKnownAFallToAThirdQueuesTooLong` is expected to fail.

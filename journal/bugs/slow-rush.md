@@ -42,3 +42,20 @@ They still overfilled so thin a link. A developer (a model) found two more cause
 **What is left.** The rushing tenant's own checks wait for up to 20 s. Its challenges are issued before the first is submitted, so a faster rush or a thinner link can still let some expire. [A lower bound refuses loads that fit](unsubmitted-refusals.md).
 
 `TestKnownALargeRushOfSlowProversOutlastsItsChallenges` is expected to fail.
+
+## In 0.8.0
+
+**No admitted check waits 2 s or expires, but only two thirds to three quarters of what fits is served,** where the mark is 95%. One developer (a model) played real processes on three cores, mostly two clusters at once.
+Links of 1 MB/s, and for 20 s 2,500 asks a second whose provers take 5 to 15 s. The builds took turns, and the host stole 0.2%. With quick provers this release saves about 2,420 a second there (one run).
+
+| Design. Every run | Longest wait | With no verdict | Served a second |
+|---|---|---|---|
+| A fixed bound on challenges (0.7.0, whose links carry about half as much) | 25.0, 20.0, 27.1 s | 7, 0, 5 | 1,220, 1,150, 1,300 |
+| Rehearsals (37d455ed) | 0.47, 0.29, 0.66 s | 0 | 1,610, 1,540, 1,540 |
+| The same, where the other tenant's records are as small as the rush's | 0.15, 0.41, 0.44 s | 0 | 1,720, 1,810, 1,540 |
+
+**Rehearsals find too low a capacity.** In one trace, of an earlier run that served 1,580, three in a row found 1,390, 1,630 and 1,960. The guess was that dummies are as large as the other tenant's saves, but the last row shows that this explains little.
+Dummies may add only about 40 ms, so they may never make saves late enough for the leader to turn to the chain. That was not traced. [Giving them the whole window caused elections](../counted-queue.md#what-failed).
+The simulation has no chain and serves over 95%, so **no test shows this miss.**
+
+A starved coordinator still overrates its cores until asks alone make it queue. `TestKnownSlowProversQueueOnAStarvedCoordinator` is expected to fail, with a wait of 7.5 s. [Mixed provers](provers-overtake.md) have their own entry.
