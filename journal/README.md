@@ -216,6 +216,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [What a check costs, by each way in](ways-in.md)
 - [Backing up all the time](continuous-backup.md)
 - [A manual in the field's words](plain-manual.md)
+- [A check's path, from the manual alone](path-from-the-manual.md)
 - [A page for three in the morning](recovery-page.md)
 - [Second reading: continuous backups, and long histories](review-backups-and-history.md)
 - [A key that only backs up](backup-key.md)
@@ -250,6 +251,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 
 ## 0.8.0
 
+- [The earlier testers' scripts, before 0.7.0](testers-scripts.md)
 - [The earlier testers' scripts, before 0.8.0](testers-scripts-0.8.0.md)
 - [A suspended leader commits nothing](suspended-leader.md)
 - [Guards that stopped a healthy service](false-alarms.md)

@@ -5,7 +5,7 @@ An independent reader (a model) listed every promise of 0.4.0's documents, and f
 | Subject | Settled |
 |---|---|
 | `challenge_expired` says "no verdict", but also answers for one past its retention | The answer and the documents now say that the log has none. |
-| A resubmission "gets the same verdict" | The description names the exceptions: redacted, past retention, set aside, sealing key revoked. The brief allows a rejection. |
+| A resubmission "gets the same verdict" | The description names the exceptions: redacted, past retention, set aside, sealing key revoked. The third promise allows a rejection. |
 | An altered report: `bad_report` or `bad_signature` | The first if it cannot be read, the second otherwise. `api.md` was wrong. |
 | Asks when verifiers are down | They get a challenge and `verifiers_down`. `admission.md` and the description of `status` were out of date. |
 | An unsure ledger stops, but a rollback can go unnoticed; a replica that runs twice | Fixed in the code by [durable witnesses](durable-witnesses.md). `promises.md` names what no software can notice. |

@@ -11,7 +11,7 @@ By an independent tester, a model, who had written none of it. It then wrote the
 | The bucket and the recovery key are all that a recovery needs, and verifiers are left alone | operations-recovery | Record |
 | It loses at most 10 s of verdicts, and only the log's end | The plan | Record, at about 20 checks a second and not at the peak |
 | An erasure, hold or revocation that was answered survives it | erasure | Record, reading |
-| No challenge gets a second verdict, and no number is given twice | The brief | Record, of the log only |
+| No challenge gets a second verdict, and no number is given twice | promises | Record, of the log only |
 | "The data is gone" holds for disks, backups and every version in the bucket | erasure | Record, reading |
 | A search by subject or context finds every returned verdict, and none that is erased | ledger-storage, erasure | Record |
 | No writer of the bucket can falsify the index unseen | threats | Reading |

@@ -6,7 +6,7 @@ By an independent tester, a model, who wrote none of them. No run lost a returne
 
 ## The promises
 
-| Part | The brief and the manual promise | Checked by |
+| Part | The requirements and the manual promise | Checked by |
 |---|---|---|
 | Saving | A verdict is returned only once a quorum has it. A challenge has one. Reads are linearizable, and have all in order | Every run |
 | A replica out | A majority resumes with no person once the coordinators prove that it has all. Otherwise nothing is answered, and `status` fails | `beside`, `zone`, `put-back` |

@@ -32,7 +32,7 @@ That build and 8480b1d5 took turns three times, on a fresh machine with 32 cores
 | `gameday --scale 0.2 --seconds 20` | 98.5, 98.8, 98.9% | 76.0, 77.1, 65.7% |
 | `hot-five --seconds 23` | 83.1, 94.1, 93.9% | 28.9, 29.8, 25.5% |
 
-The verifier's own queue then decides the verdict, which the brief rules out. That is a worse bug than the one that it cures.
+The verifier's own queue then decides the verdict, which the requirements rule out. That is a worse bug than the one that it cures.
 
 So one that is added while a verifier runs goes unnoticed for up to 1.25 s. The kernel announces no tcx program, so only polling can find one. Each needs the root of the verifier's host to have installed code that joins strangers' packets, which makes that verifier a liar, and the default rule survives one of those, but not a whole fleet that is set up so.
 No trip has been seen timed short in this way.
