@@ -11,7 +11,7 @@ About twenty known issues were marked as having no test. A model compared the re
 ## The choice
 
 Each new test is a script in the simulation or in fake time, so a change elsewhere should not end it. Each has a control, which differs only in the trigger and must pass.
-The exception is [a bug whose cause is not traced](bugs/a-voter-waits-after-forces.md), whose test plays its seed.
+One row first got a test that played its seed. Tracing it then showed [a fault of the simulation](bugs/a-voter-waits-after-forces.md), so both were deleted.
 [lab/known](../lab/known/README.md#the-test-of-each-known-issue) lists them. Three bugs were fixed once a test had shown their causes: [deleted rows](bugs/deleted-rows-stop-a-replica.md), [a crowd of handshakes](bugs/crowd-of-clients-never-connects.md) and [slow disks](bugs/slow-disks-pass-for-hung.md).
 
 A control does not prove the cause. So for three tests the supposed cause was also taken out of the product, and that corrected two of them:

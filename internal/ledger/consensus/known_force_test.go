@@ -98,13 +98,3 @@ func TestKnownAReplicaThatAForceGaveUpHoldsUpTheStartOfALaterMember(t *testing.T
 	resumed := resumes(false)
 	knowntest.Fails(t, "given-up-replica-holds-up-a-start", func(t require.TestingT) { require.True(t, resumed) })
 }
-
-// Its cause is not traced, so this plays the seed. Any change to the messages gives that another course, which cures nothing.
-func TestKnownOneOfTwoVotersWaitsForTheOtherAfterForcesAndRestores(t *testing.T) {
-	s := operate(920050, 1, 2, nothing)
-	if s.violation != nil {
-		require.ErrorContains(t, s.violation, "service did not return")
-		require.ErrorContains(t, s.violation, "waiting for [a b]")
-	}
-	knowntest.Fails(t, "a-voter-waits-after-forces", func(t require.TestingT) { require.NoError(t, s.violation) })
-}
