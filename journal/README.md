@@ -231,6 +231,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Five small verifiers on separate machines](hot-five-on-machines.md)
 - [A second reading of the ledger's last changes before 0.6.0](review-release-ledger.md)
 - [Speed beside 0.5.1](performance-0.6.0.md)
+- [Release 0.8.0 beside 0.7.0 and the baseline](performance-0.8.0.md)
 - Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md),
   [late lists](review-late-lists.md), [the roll call](review-roll-call.md), [promises and copies](review-promises-and-copies.md), [the sportsbook](review-sportsbook.md)
 
