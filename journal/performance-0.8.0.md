@@ -38,8 +38,8 @@ Waits and CPU are at the peak. "Outside faults" leaves out 250 ms before each fa
 | Verifiers | 3,900, 4,020, 3,956 | 3,770, 3,802, 3,918 |
 | The proxies' lateness at p99, ms | 0.6, 0.6, 1.0 | 0.3, 0.4, 0.4 |
 
-**0.8.0 waits 6 ms longer there, at the median and at p99, and so misses the mark that 0.7.0 met.** In one data centre it is 2 ms. The rest probably comes from [the chain](chain.md) or [the pace of entries](entry-pace.md),
-which buy the ledger's bytes and CPU with time. These runs did not split it.
+**0.8.0 waits 6 ms longer there, at the median and at p99, and so misses the mark that 0.7.0 met.** In one data centre the median is 2 to 3 ms longer.
+[Coordinators' turns](coordinator-turns.md) and [the pace of entries](entry-pace.md) both buy CPU with a few ms, and are the likely causes. These runs did not split it.
 
 **Now and then a run confirms about 4 points fewer, with either release.** Of the 21 runs of `three-sites`, `gameday`, `kickoff` and `greedy-tenant` with these two, that was 0.7.0's second above, and two of `greedy-tenant` below.
 In the first, New York had 81% and New Jersey 84%, and no other state was under 90%. That looks like one verifier being left out for a whole run. The logs were not kept, so the cause is not known.
@@ -59,7 +59,7 @@ In the first, New York had 81% and New Jersey 84%, and no other state was under 
 | Replicas | 445, 464, 462 | 336, 354, 346 |
 | Verifiers | 2,711, 2,694, 2,740 | 2,431, 2,499, 2,427 |
 
-The CPU is the product's gain. The wait and the shares are the product's and the lab's together, since the baseline's link ran 1.9 ms late at p99. Its rule was also looser: 65% were provable then, and 48% are now.
+The CPU is the product's gain. The wait and the shares are the product's and the lab's together, since the baseline's link ran 1.9 ms late at p99. [The default rule](default-rule.md) has also become stricter: 65% were provable then.
 
 ## Five small verifiers
 
@@ -78,7 +78,7 @@ The CPU is the product's gain. The wait and the shares are the product's and the
 | Verifiers | 738, 664, 734 | 210, 209, 209 |
 
 In the slow run every stage's p99 was about doubled, and the lab's own too: asking 32 ms against 18, submitting 73 against 40, and the lab's queue 4.4 against 1.3. So the cores that coordinators share with the lab were probably held up.
-Nobody was confirmed while Denver or Albuquerque was dead, as nobody was then provable. With Wichita and Salt Lake City down in overlapping turns, 78 to 83% of the provable were.
+Nobody was confirmed while Denver or Albuquerque was dead, as almost nobody was then provable. With Wichita and Salt Lake City down in overlapping turns, 78 to 83% of the provable were.
 [Runs whose host took 13 to 51%](verifier-slack.md#the-marks) missed a quarter or more.
 
 The driver ran both kinds of key at once, on cores 0 to 3 and 16 to 19, with the rest idle. The host took at most 1%. No round trip was short, and no report wrong.
@@ -115,7 +115,7 @@ Both programs were a fifth slower in the first round, so the machine was.
 | The others' p99 while it does nothing, ms | 48, 48, 42 | 56, 42, 46 |
 | Its rise with all acts at once, against a mark of 20 | **70, 97, 91** | **117, 118, 73** |
 | With the worst single act | **129, 56, 56** | **47, 59, 53** |
-| Single acts, of 14, that raised it by over 20 ms | 6, 5, 8 | 6, 8, 6 |
+| Single acts, of 14, that raised it by over 20 ms | 6, 5, 8 | 6, 9, 6 |
 
 **Both miss that mark,** and by more than [on fewer cores](coordinator-turns.md). Small reads, dropped proofs and expired submissions did so in every run. Why was not examined.
 
