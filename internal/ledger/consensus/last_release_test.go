@@ -12,15 +12,27 @@ import (
 var midUpgrade = Config{skipComparing: true, Unfed: func() bool { return true }}
 
 func TestAFollowerOfTheLastReleaseDoesNotCountForWhatAForceGaveUp(t *testing.T) {
-	for name, applied := range map[string]bool{"it has yet to apply that": false, "it has applied that, and gets no greeting": true} {
+	for name, c := range map[string]struct {
+		applied bool
+		tail    int // entries that it does not know to be committed
+	}{
+		"it has yet to apply that":                  {},
+		"it has applied that, and gets no greeting": {applied: true},
+		"its log ends past the leader's":            {tail: 5},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s, m := serving(t, 3, midUpgrade)
 			emptied, left, leader := m[0], m[1], m[2]
 			s.cutOff(leader)
-			left.stuck = !applied
+			left.stuck = !c.applied
 			s.carried(emptied, 30)
 			s.run(2 * heartbeatTicks)
 			givenUp := left.node.commit
+			s.blocked = func(from, to string, _ Message) bool { return to != left.name || from != emptied.name }
+			for range c.tail {
+				s.propose(emptied)
+				s.step()
+			}
 
 			s.packets, s.excused = nil, true
 			s.hears = func(from, to *machine) bool { return from != left && to != left }
@@ -42,7 +54,7 @@ func TestAFollowerOfTheLastReleaseDoesNotCountForWhatAForceGaveUp(t *testing.T) 
 			leader.stuck = false
 			require.True(t, s.until(200, func() bool { return leader.node.applied >= leader.node.ledFrom }), "%s", s)
 			s.packets, s.blocked = nil, nil
-			if applied {
+			if c.applied {
 				s.blocked = func(_, to string, sent Message) bool { return to == left.name && sent.kind != kindRaft }
 			}
 
@@ -53,6 +65,7 @@ func TestAFollowerOfTheLastReleaseDoesNotCountForWhatAForceGaveUp(t *testing.T) 
 			}
 			s.run(2 * quorumTicks)
 			require.Equal(t, leader.term(), left.term(), "it follows the leader")
+			require.Equal(t, c.tail > 0, left.node.last.Index > leader.node.last.Index)
 			require.Equal(t, committed, leader.node.commit, "only the leader has the later entries")
 		})
 	}
