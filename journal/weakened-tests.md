@@ -185,3 +185,33 @@ Each was traced, and no limit or assertion changed.
 Its cases of operations now play twice as many seeds, the old ones among them, under the same rule.
 
 A second reader (a model) read these four changes, and found no check weaker. It noted that the last changes a failing test's workload, which is allowed only because the new one is as strict.
+
+## The drills that carry answers
+
+The lead developer (a model) read the changes to `lab/promises` from e260b199 to 70d00142. No rule or limit is looser.
+But `packed` and `mixed` now run the `alwayscarry` build, and so meet fewer plain reports.
+
+## The last changes before 0.8.0
+
+[A tester](saves-second-reading.md) (a model) judged every change since 70d00142 to existing tests, `lab/planted`, `lab/known` and the scenarios. `.ci`, `lab/promises` and `lab/check` are unchanged.
+**No limit or assertion is looser.** The simulation plays or checks fewer cases in two ways, and one test can now be skipped.
+
+| Check | Change | Verdict |
+|---|---|---|
+| The simulation: a forced replica | It still counts as a lost disk while its log is short and its force has not committed | **Narrower, and rightly.** No other disk is lost or damaged in that time. No check is turned off |
+| The simulation: a replaced ledger | A replica that gives up its damaged log counts as a lost disk | **Looser, and rightly for its seed.** It excuses somewhat more than a majority's loss, since that count never falls when a replica catches up, as before. It also follows the product's decision to give up, and not the damage. The ledger that serves is checked as before |
+| The simulation's backup | It copies the log after the start | As strict. It mends a panic of the simulation's own |
+| The simulation's faults | Times to apply vary | More is covered. It draws no random number, but the chain differs, so even seeds can take a new course |
+| `TestAConnectionEndsIfWhatItSendsIsLost` | A least TTL drops the packets, and not a filter | As strict. It still requires the kernel's timeout |
+| `TestACutOfADirectLedgerDropsItsPackets` | It runs in a network of its own | As strict where it runs. **It is skipped** on a host that allows neither that nor a filter, where it failed |
+| `TestAProbeHasAnEntry…` and its planted bug | Deleted with that probe | Its successor checks the commit, which is stricter. Another tester found half of the new guard untested. **Mended** |
+| The coordinator's fake ledgers, `Sift`, the senders of packs, `TestEquallySlowDisksCostNoElection` | New calls, or no longer an expected failure | As strict |
+| Planted bugs of the drain, a stall's delay and slow provers' pace | Direct tests catch them, and not the simulated clusters | Those tests are unchanged, but no longer depend on these rules |
+| Other planted bugs | They follow their code | As strict |
+| `admission-other-seeds.sh` | Two more tests are expected to fail | No regression: of the seeds 1001 to 1024, the same ones fail on 70d00142. But those are 17 for the failover and 16 for the pause, so both tests' limits fit their usual seed, and not most |
+| The expected failure of seed 920050 | Added, and deleted with its known issue | The seed still fails, and [is laid to the simulation](bugs/a-voter-waits-after-forces.md). This tester did not check that. It is still open whether its force named the entries that it gave up |
+| `many-tenants`, `TestSmoke`, `internal/released` | A regulator, metrics, and 0.8.0's formats | Stricter. With a regulator the first host makes no load, so runs before and after differ in layout |
+
+**The two seeds are outside the fault model.** The tester reproduced and traced both on the code that showed them, and agrees with [the first traces](seeds-0.8.0.md#the-two-that-lost-an-entry).
+In 48575, a is put back at step 796, and still has only 34 entries when b is put back at step 960. In 49253, a has had one entry since step 232 when b is damaged at step 828, and the replaced replicas run against the runbook.
+In each, two disks of three were bad at once, and the third never had the entry.
