@@ -14,13 +14,15 @@ Each new test is a script in the simulation or in fake time, so a change elsewhe
 One row first got a test that played its seed. Tracing it then showed [a fault of the simulation](bugs/a-voter-waits-after-forces.md), so both were deleted.
 [lab/known](../lab/known/README.md#the-test-of-each-known-issue) lists them. Three bugs were fixed once a test had shown their causes: [deleted rows](bugs/deleted-rows-stop-a-replica.md), [a crowd of handshakes](bugs/crowd-of-clients-never-connects.md) and [slow disks](bugs/slow-disks-pass-for-hung.md).
 
-A control does not prove the cause. So for three tests the supposed cause was also taken out of the product, and that corrected two of them:
+A control does not prove the cause. So for five tests the supposed cause was also taken out of the product, and that corrected three of them:
 
 | Bug | With its cause taken out |
 |---|---|
 | [A leap of terms](bugs/split-vote-after-a-leap.md) | The first test still failed. Its limit left no time to learn of the term, and now does |
 | [A preferred replica](bugs/placement-on-starved-cores.md) | It still failed. There is a second cause |
 | [Slow disks](bugs/slow-disks-pass-for-hung.md) | No elections. The simulation of consensus had none either once replicas were told how long writes take, so it seemed to be that rig's artefact. Real replicas in fake time showed it at once |
+| [Waits of 14 s](bugs/collapse-after-a-zone-returns.md#what-is-left) | With a forecast that keeps its limit, the longest wait with no pause fell from 4.3 to 0.3 s. The pause alone proves little: a rush that keeps its limit also waits 8.3 to 8.9 s with it |
+| [A route that grows](bugs/route-grows.md) | It still failed when the coordinators' own banks excused a leap too. The wait rises in steps, so there is no leap |
 
 ## What got no test
 
@@ -37,3 +39,10 @@ These keep their †. The tries were in fake time, unless they say otherwise. Th
 | Elections on disks that take over 1.5 s, since the fix | 18 runs of a minute: three or five replicas, 1.6 to 3.75 s a write, even or uneven | No new leader in 16. The other two had two each, but began with the slowest disk at the leader. A leader's crash was not played |
 | The backup stays minutes behind | Two minutes of saves and packing, with a share of the bucket's requests failing at random | At 12 to 13% it ended 26 to 110 s behind with a new leader every 5 s, and 1 to 65 s without. At a quarter it was 89 s or more either way. So it is still there |
 | The same | Every third, fifth, seventh or tenth request fails, with and without packing | At every third nothing was shipped either way, and from every fifth on it kept up in 23 of 24 runs with packing. So no test isolates a cause. This bucket lacks a real client's retries |
+| With five replicas a queue can be left standing | Real replicas and two real controllers, on links of 1 MB/s, with a pause of 5 s and no look-ups. Three runs | No queue stood once the first backlog had gone: nine in ten saves took under 450 ms |
+| The same | Links of 300 KB/s, 600 asks a second and no pause. The test is in 0cf44ce8, on the branch `known-trials` | It is still there, and needs no look-ups. In 23 runs of 24 the leader took 130 to 270 ms of its queue for the route, which takes 7. In nine earlier runs a tenth of the saves often took about 1 s, and the lead moved in seven. A test that misses once in 24 and takes 8 s is none for CI |
+
+## Seen on the way
+
+Dummies are as large as a client's saves have been. In one run in fake time, its only save had a body of 16 bytes, and slow provers with records of 1,400 then rushed.
+All 2,000 asks a second were admitted for 6 s, where the links carried 600, and saves waited for over 7 s. After a first save of the right size, four runs were limited within about a second. It was not tried on real processes.

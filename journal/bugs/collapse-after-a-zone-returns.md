@@ -155,6 +155,7 @@ Counting repeats for the window was not needed. Once they are few, it does not f
 ## What is left
 
 - **Admitted checks still wait up to 14 s** in this scenario, where the aim is 2. The pause is 5 s of that. The rest is a backlog that is served at about the link's rate: admission let in 600 slow provers a second, twice in a run, with no limit until their saves queued.
+  The forecast drops its limit once the demand is little over the capacity. `TestKnownSlowProversJustOverAThinLinkQueue` shows that in the simulation, with waits of 4.3 s, and of 8.9 s with the pause.
 - A check that is overtaken in one try has no better place in its next, until its challenge has 15 s left.
 - Refusals of a lapsed lease are tried at other coordinators at once, so during the pause `unavailable` reached 7,000 a second.
 - `pauses` and `lab/known/capacity-falls.sh` were not run with the fix.

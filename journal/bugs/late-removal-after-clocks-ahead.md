@@ -33,7 +33,7 @@ Two more ways were found by reading, and then shown in tests by a developer (a m
 
 - Histories are still ordered by the clocks of the machines that began them.
 - A running ledger takes no expiry with such numbers from the archive's list, and its next expiry makes up for that. Nor does one at cluster version 1 take such an erasure.
-- Dates still decide for a server that got its key before cluster version 4, and after a rollback that was accepted with no new history.
+- Dates still decide for a server that got its key before cluster version 4, and after a rollback that was accepted with no new history. The expected failures in `watch/erased_again_known_test.go` show the first.
 
 **Servers go by histories since 0.8.0.** If the backup itself had dates from clocks that were ahead, those decided which enrolments were erased again: an erased one stayed, or one that was enrolled again was removed.
 A server now keeps the history in which its name got its key, and a lost erasure covers exactly the keys of its own history and earlier ones. The lost removal that comes before every such erasure had the same fault, which the review had missed, so it names its history too.

@@ -33,3 +33,22 @@ func TestKnownSlowProversQueueOnAStarvedCoordinator(t *testing.T) {
 	large, _ := s.beside([][2]float64{{0, 0}, {1, 3000}, {15, 3000}, {15, 0}, {25, 0}})
 	waitsTooLong(t, "slow-rush", large.longest())
 }
+
+// The limit is dropped while the demand is little over the capacity, and returns only once the saves queue. A steeper rush keeps it.
+func TestKnownSlowProversJustOverAThinLinkQueue(t *testing.T) {
+	t.Parallel()
+	play := func(rate float64, pauses ...span) time.Duration {
+		slow := &flow{tenant: "northline", rate: steady(0, 30, rate), hold: 5 * time.Second}
+		s := sim{seed: 1, link: 500, coordinators: 12, seconds: 45, patient: true, spareTries: 2, pauses: pauses, flows: []*flow{slow}}
+		s.run()
+		require.Equal(t, sum(slow.admitted, 0, 30), sum(slow.good, 0, 30), "every admitted check gets its verdict")
+		t.Logf("%.0f a second, pauses %v: waited %v, admitted %v", rate, pauses, slow.longest(), slow.admitted[:30])
+		return slow.longest()
+	}
+	require.Less(t, play(1200), 2*time.Second)
+	waitsTooLong(t, "collapse-after-a-zone-returns", play(600))
+
+	pause := span{26 * time.Second, 5 * time.Second}
+	require.Less(t, play(400, pause)-pause.length, 2*time.Second)
+	waitsTooLong(t, "collapse-after-a-zone-returns", play(600, pause)-pause.length)
+}
