@@ -20,7 +20,7 @@ The lab ran two coordinators, three replicas and 410 checks a second, on four co
 So the stall has shown only in fake time. A run of 0.8.0 with 375 ms and a jitter of 40 for each packet missed 1,071, so the delay must hold for whole rounds.
 
 **A route that leaps to 1.2 s is another bug, which 0.7.0 has too.** With 400 ms added to all that replicas send, for 22 s, 0.7.0 refused 6,734 asks and 0.8.0 refused 7,171. Some submissions waited 22 s in both.
-Without the ceiling 6,486 were refused, and without parking 6,688. It was not traced, and has no test. In a longer run the refusals ended after about 23 s.
+Without the ceiling 6,486 were refused, and without parking 6,688. It was not traced, but [has a test](route-grows.md#a-route-of-over-a-second). In a longer run the refusals ended after about 23 s.
 
 ## What was tried
 

@@ -29,3 +29,20 @@ func TestKnownAsksAreRefusedWhileTCPOpensOnARouteThatHasGrown(t *testing.T) {
 	refused := refusedWhile(time.Second)
 	knowntest.Fails(t, "route-grows", func(t require.TestingT) { require.Zero(t, refused) })
 }
+
+// Neither the ledger nor its link has a limit here, and every save takes the three hops' delay.
+func TestKnownARouteThatGrowsToOverASecondRefusesMostAsks(t *testing.T) {
+	t.Parallel()
+	play := func(hop time.Duration) (admitted float64, longest time.Duration) {
+		s := sim{coordinators: 2, trouble: trouble{span: span{4 * time.Second, time.Minute}, delay: hop}, patient: true}
+		large, _ := s.beside(steady(0, 36, 310))
+		t.Logf("hops of %v: waited %v, admitted %v", hop, large.longest(), large.admitted[:36])
+		return large.admittedShare(4, 20), large.longest()
+	}
+	admitted, longest := play(100 * ms)
+	require.Equal(t, 1.0, admitted)
+	require.Less(t, longest, 2*time.Second)
+	admitted, longest = play(400 * ms)
+	knowntest.Fails(t, "route-grows", func(t require.TestingT) { require.Greater(t, admitted, 0.9) })
+	waitsTooLong(t, "route-grows", longest)
+}
