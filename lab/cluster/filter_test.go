@@ -25,6 +25,7 @@ func init() {
 	if os.Getenv(echoAt) == "" {
 		return
 	}
+	time.Sleep(500 * time.Millisecond) // So its socket is too late for the filters that are set at its start.
 	listener, err := net.Listen("tcp", os.Getenv(echoAt))
 	for err == nil {
 		var conn net.Conn
@@ -83,6 +84,7 @@ func cutADirectLedger(t *testing.T) {
 	require.NoError(t, c.Heal(scenario.Kill, victim.Name))
 	require.Eventually(t, func() bool { return connects(neighbour, patience) }, patience, time.Millisecond)
 	assert.Eventually(t, func() bool { return !connects(far, silence) }, patience, time.Millisecond, "a restart does not end it")
+	assert.False(t, connects(far, silence))
 	require.NoError(t, c.Heal(scenario.Cut, far.Name))
 	assert.True(t, connects(far, patience))
 }

@@ -174,7 +174,7 @@ func TestAPromptRushDoesNotQueueOnTopOfSlowProvers(t *testing.T) {
 	s := sim{link: 2000, seconds: 50, distance: 24 * ms, flows: []*flow{slow, prompt}}
 	s.run()
 	t.Log(slow.longest(), prompt.longest(), prompt.verdicts[:50], slow.verdicts[:50])
-	assert.Less(t, max(slow.longest(), prompt.longest()), 2*time.Second)
+	assert.Less(t, max(slow.longest(), prompt.longest()), 1200*ms)
 	assert.Greater(t, sum(prompt.verdicts, 40, 50)/10, 0.35*s.link)
 	assert.Greater(t, (sum(slow.verdicts, 20, 50)+sum(prompt.verdicts, 20, 50))/30, 0.9*s.link)
 }
