@@ -161,8 +161,41 @@ No build of 0.8.0 has run with 1,000 verifiers at 18,000 a second, through the f
 - The regulator got each of its 71,028 verdicts once and in order, typically 353 ms after it was saved. But the p99 was 13.7 s, about the length of the cut. A request that is at a coordinator when that is cut off has 15 s before the client tries another.
 - Judging 200 tenants' exports again took 262 s, and the run after it was cut off and played again. An export fetches each verifier's listing by itself, which probably explains its 20 s for 400 of them. The lab now makes 100 exports at once.
 - The first rehearsal on loopback never ended. Three coordinators had a sixth of a core each, and each held about 5,000 connections, whose handshakes timed out and were begun again for three minutes. With 15 tenants in place of 199 it passed. The machines showed nothing like it, and it was not examined further.
-- The cluster took 71 core-hours, and was given back.
+- The cluster took at most 71 core-hours, and was given back.
 
 ## For 0.8.0: the figures of record
 
 How does the release compare with 0.7.0 in three runs each, and which marks of the peak does it meet? A second set of 29 machines plays those runs, while the herd has its own.
+
+The first draw had a median of 1,358 on the gauge, and hosts took 19%. It was given back unplayed. The second had 1,586 and 11%, which is a fifth slower than the last section's, and there was no time for a third.
+2fd0fb76 and 0.7.0 ran under 2fd0fb76's lab, so no difference between them is the lab's. Four machines played the load, 14 ran verifiers, six a coordinator and five a replica.
+Runs are in their order, and lasted 35 s, of which 20 were at the peak. The one with faults lasted 70. No cheater passed.
+
+| `three-sites` | Missed in a million | p50, p99, ms | Confirmed, % of the provable | Cores of coordinators, replicas, verifiers | Hosts took, mean and most, % |
+|---|---|---|---|---|---|
+| 0.7.0 | 394 | 101, 255 | 94.1 | 15.8, 4.5, 35 | 8, 41 |
+| **0.8.0** | 25 | 100, 211 | 94.7 | 12.0, 4.0, 35 | 8, 32 |
+| 0.8.0, `--scale 0.1` | 0 | 66, 144 | 94.1 | 4.5, 2.6, 9 | 8, 46 |
+| 0.7.0 | 47 | 101, 237 | 94.4 | 16.2, 4.4, 35 | 9, 34 |
+| **0.8.0** | 110 | 103, 215 | 95.8 | 12.1, 3.9, 34 | 10, 54 |
+| 0.7.0, profiled | 224 | 102, 295 | 93.5 | 16.2, 4.2, 34 | 7, 38 |
+| **0.8.0,** profiled | 186 | 107, 288 | 92.8 | 12.2, 3.8, 35 | 10, 31 |
+| 0.8.0, `three-sites-faults` | 39 | 108, 277 | 96.1 | 11.5, 3.8, 35 | 7, 21 |
+| 0.8.0, `--fleet thousand`, profiled | 3,343 | 133, 446 | 85.4 | 16.4, 3.7, 45 | 7, 30 |
+| 0.8.0, `--coordinators 3`, profiled | 25 | 108, 222 | 92.8 | 9.1, 3.4, 33 | 8, 46 |
+
+- **The code's gain is in cores: 16.0 against 20.4, or 0.78 times.** Three coordinators in place of six give another 0.78, to 12.5, and that is the layout's gain. The mark is 10.
+- **Misses, the wait and the confirmed share overlap with 0.7.0's.** The median p99 is 215 ms against 255, but three runs do not show that. One run of three met the mark for misses, and one that for confirmations.
+- 0.7.0 broke a promise in its last two runs, by [counting one metro as two](bugs/suburb-keeps-its-neighbours-name.md). 0.8.0 kept all four in every run.
+- **The faults' mark is met.** Only 5 of the 41 missed checks were due around a fault. Verdicts paused for 270 ms at the zone's cut, and for 132 at the leader's death.
+
+### The marks that are missed
+
+| Mark | Result | The first limit | Designs that were built and run |
+|---|---|---|---|
+| 100 missed, and 95% confirmed | 25 to 186, and 92.8 to 95.8% | 116 of the 143 misses were refusals for full verifiers, though the busiest used half a core. Hosts that stop a station probably cause them. Confirmations follow the lab's lateness, whose p99 was 0.6, 0.6 and 1.3 ms. A tenth of the rate confirmed no more | [Carried answers](small-verifiers.md), [fewer probes and patience with bursts](verifier-slack.md), [spares](spares.md), [cheaper lines](lab-lines.md) |
+| A p99 of 100 ms, or 1.25 times a tenth's, which is 180 | 1.5, 1.5 and 2.0 times | No machine was full. In the second run the middle check took 37 ms more than at a tenth: 22 in submitting, 8 in asking, 5 in the verifier and 2 in the lab. Of the 22, saving has 10 and the judge's turn 4. A tenth's own p99 is 144 ms here, and 101 on one machine | [The nearest zone](nearest-zone.md), [roll calls as datagrams](roll-call-datagrams.md), [syncs together](syncs-together.md), [shorter paces](wait.md). [Turns](coordinator-turns.md) and [the entries' pace](entry-pace.md) spend some of the wait on cores |
+| 10 cores | 16.0, or 12.5 with three coordinators | A tenth of the rate already takes 7.1, so much is paid for each node and waking. The coordinators' profile is flat: deciding 28%, issuing 17, system calls 12 and signing 9 | [Turns](coordinator-turns.md), [fitting the cores, wider cells and profile-guided builds](coordinator-roofline.md), [spreading by region](spreading-checks.md), [the chain](chain.md), [the entries' pace](entry-pace.md) |
+| The same with 1,000 verifiers | 3,343 missed, 85.4%, 20.1 cores | The stations. The fullest was 9% idle, and 1,270 of 1,495 misses were refusals for full verifiers. Avoiding those rose from 4 to 10% of the coordinators' profile. Faster machines met both marks [with 93ceb6d5](#for-080-a-thousand-verifiers-the-faults-and-many-tenants), and the two builds were not run in turn | [Resting verifiers](fleet-cost.md), [cheaper searches for room](coordinator-roofline.md) |
+
+[The herd and `many-tenants`](where-the-time-goes.md#the-fourth-table) ran beside the first seven runs, on machines of their own. Both sets took 264 core-hours, and the first draw 8.

@@ -163,7 +163,7 @@ Only the whole run has the leap, the ledger and the busiest verifiers at their r
 Does the herd hold now that a budget climbs when its queue does not come, and a backlog of saves is no longer repeated? If not, what do the budgets, the windows and the followers do in each second?
 The last collapse showed only in the whole run, so this one has the same 61 machines and seven spares, and `--metrics`.
 
-899d2b1c ran **once,** with profiles on. The gauge's median was 1,978, and hosts took 10% of it. That is a better draw than the third, so the gain is not all the code's. The cluster took 84 core-hours.
+899d2b1c ran **once,** with profiles on. The gauge's median was 1,978, and hosts took 10% of it. That is a better draw than the third, so the gain is not all the code's. The cluster took at most 84 core-hours.
 
 **94,994 of 99,990 checks a second got a verdict, and 50,478 in a million were missed.** Nothing collapsed, all four promises held, and no cheater passed. 81.8% of the provable were confirmed, on 64 cores of coordinators and replicas.
 
@@ -181,3 +181,78 @@ Full verifiers caused 118,636 refusals, the ledger 60,074 and one subject's limi
 ## The fifth question
 
 What does the release miss when the stations have room? The herd and `many-tenants` get 38 stations, and a machine for the regulator: 72 machines and six spares.
+
+## The fourth table
+
+2fd0fb76, the release's candidate, ran **once,** with profiles on. The gauge's median was 1,591, a fifth under the last run's. Hosts took 9% at the peak, and up to 37% of one machine.
+
+**83,678 of 99,990 checks a second got a verdict, and 244,923 in a million were missed.** All four promises held, and no cheater passed. 70.3% of the provable were confirmed.
+
+**That is five times the misses of 899d2b1c, so the guess that more stations would mend most of them was wrong.** Every role cost 40 to 65% more for each verdict, the lab too, which points to the machines. But the two builds were not run in turn, so a regression is not ruled out.
+The lead had also moved to Ashburn at second 14, so this run's cut did not take the leader.
+
+| At the peak | Third table | 899d2b1c | 2fd0fb76 | Limit, counted as in the first table |
+|---|---|---|---|---|
+| Verdicts a second | 43,377 | 94,994 | 83,678 | 100,000 |
+| Typical wait, ms | No verdict | 244 | 538 | About 39 |
+| Slowest 1% | No verdict | No verdict | No verdict | About 87 |
+| Coordinators, µs a check | 1,147 | 585 | 827 | 115, or [180 with the levers that are allowed](coordinator-roofline.md#what-stands-in-the-way) |
+| Replicas | 161 | 89 | 137 | 40 |
+| Verifiers | 1,264 | 786 | 1,128 | 370, or 160 |
+| The lab: load, delay lines, proxies | 620, 980, 284 | 305, 620, 141 | 500, 901, 197 | |
+| Cores of coordinators and replicas | 57 | 64 | 81 | 16. The mark is 40 |
+
+The rest is of 2fd0fb76, with 899d2b1c's in brackets.
+
+| Phase, ms | Half done | 90% | 99% | The last |
+|---|---|---|---|---|
+| Asking | 63 (22) | 3,352 (47) | 24,000 (125) | 43,888 (823) |
+| Of that, the lab's generator was late | 1.9 (0.9) | 160 (2.8) | 2,888 (26) | 4,108 (146) |
+| Measuring, over flight time | 90 (49) | 307 (154) | 1,064 (362) | 3,470 (2,242) |
+| Of that, in the lab | 39 (11) | 215 (53) | 942 (166) | 3,354 (2,121) |
+| Of that, in the verifier that reported last | 31 (25) | 97 (96) | 193 (204) | 1,000 (1,256) |
+| Submitting | 266 (121) | 1,784 (397) | 14,496 (860) | 44,256 (2,924) |
+| In coordinators: the ask; until judged; the roll call; saving | 16; 15; 29; 121 | | 324; 177; 204; 864 | |
+| Of saving, the commit; the sync | 81; 6.8 (36; 3.5) | | 332; 53 (356; 20) | |
+
+| Machines, mean % of their cores | User | Kernel | Taken by the host | Idle for the disk | Idle | Of user and kernel, not ours (tunnels) | Mbit/s out |
+|---|---|---|---|---|---|---|---|
+| Load | 36 | 24 | 15, up to 28 | 0 | 24 | 14 | 332 |
+| Verifiers, with their delay lines | 32 | 41 | 9, up to 33 | 0 | 17 | 10 | 45 |
+| Coordinators, with their proxies | 35 | 24 | 7, up to 37 | 1 | 32 | 15 | 197 |
+| The leader | 30 | 35 | 0 | 3 | 31 | 22 | 721 |
+| All replicas | 17 | 27 | 4, up to 8 | 3 | 49 | 15 | 495 |
+
+| Verdicts, mean ms | Wait | Generator late | Asking | Flight | Lab | Verifier | Prover | Submitting |
+|---|---|---|---|---|---|---|---|---|
+| The middle fifth | 497 | 6 | 73 | 21 | 57 | 50 | 8 | 282 |
+| The slowest 1% | 36,358 | 2,276 | 21,392 | 19 | 308 | 34 | 6 | 12,323 |
+
+**Why the last were last:** probably a slower machine. They spent 34 s in asking and submitting, where coordinators' own stages add up to under 2 s at p99, and their generator was seconds late.
+Hosts took 20 to 28% of four load machines, and one load process grew to 6.9 GB. Checks are not counted by machine, so this is an inference.
+Of 1,111,257 misses about 715,000 were late verdicts. The ledger caused 270,758 refusals, verifiers 98,435, coordinators 34,643 and a subject's limit 441.
+
+### Many tenants
+
+`many-tenants` ran **once** after it, on the same machines. **33,214 checks a second got a verdict, and 705,390 in a million were missed.** 9.2% of the honest checks that got a challenge never got a verdict. All four promises held.
+The regulator got each of its 230,351 verdicts once and in order, but did not keep up: 5.9 s after the saving at p50, and 88 s at p99.
+
+- **The first limit at the peak was the lab's load machines.** They were 14 to 22% idle, and the generator was 20 s late at p90, while each of the coordinators' stages took under 0.5 s at p99.
+  Each plays all 200 backends against 21 coordinators. Clients' calls took 25% of their profile and TLS handshakes 8%, and a verdict cost three times the herd's.
+- **The product did not do well either.** At 45,000 a second, before the leap, commits rose to 291 ms and 30,000 checks were missed in one second. 1.8 million asks were told that the ledger was full, beside replicas that were 23 to 59% idle.
+  From 7 s after the load had ended, with 235,000 to 330,000 checks waiting, first saves were 4,000 to 10,000 a second for at least 8 s, commits took 230 to 400 ms, and the lead had just moved three times. That is not traced.
+- The coordinators' metrics and profiles of this run are lost. They were too large to fetch at once, and their machines were given back before that was seen.
+- [At 0.18 of the rate](peak-on-machines.md#for-080-a-thousand-verifiers-the-faults-and-many-tenants) an earlier build missed 8 in a million. Nothing between the two rates has run.
+
+### What stands in the way
+
+| Mark | What stands in the way, and the measurement | Designs that were built and run |
+|---|---|---|
+| The herd misses at most 100 | **The ledger's commits slow down at 70,000 to 100,000 a second, with no machine full.** In both runs the leap took them from about 20 to over 200 ms, with syncs under 15 ms and the leader at least a quarter idle. Its profile is flat: system calls take 27 to 29%, and looking up earlier verdicts 11 to 15%. Followers take turns to lag. The cause is not found | [The chain](chain.md), [larger writes and moving the slow hop](lagging-followers.md), [keeping the chain still](no-spare.md), [a climbing budget](bugs/limit-outlasts-the-leap.md), [a longer queue](hopeful-aim.md), [sending only saves that have a caller](bugs/collapse-after-a-zone-returns.md) |
+| | **Verifiers refuse 1,000 to 10,000 a second** through most of the peak. Their machines were 15 to 17% idle on average, on 28 stations and on 38 slower ones, and the lab's lines use nearly as much as they do | [Carried answers](small-verifiers.md), [slack](verifier-slack.md), [cheaper lines](lab-lines.md) |
+| | **The scenario's busiest bettor** asks hundreds of times a second, and [a subject's limit](../docs/limits.md) refused 3,210 and 441 asks. The mark allows 453 misses in all | None. The workload and the limit were left as they are |
+| | **Replicas that return do not catch up at this rate.** After 13 s they had closed half of their gap in one run, and a quarter to two fifths in the other. Until then one slow machine holds up every save | [The ledger on machines](ledger-on-machines.md), [no follower to spare](no-spare.md) |
+| 40 cores | Coordinators take 56 to 69. Their profile is flat: deciding 30%, issuing 20, system calls 9 and signing 7. Fewer and fuller ones help, which is the layout's gain: in 899d2b1c's cut all took 43 cores for 100,000 a second, with 14 serving, and 52 once the other seven were back | [Turns](coordinator-turns.md), [the levers that are left](coordinator-roofline.md), [spreading by region](spreading-checks.md) |
+| `many-tenants` misses at most 100, and the feed keeps up | The lab's clients, and then what is listed above | [Cheaper clients and a quicker feed](backends-side.md), [fair shares](counted-queue.md). None was made for many tenants |
+
+No role is within twice its limit. The next run needs faster machines, twice as many for the load, and 899d2b1c in turn with the release.
