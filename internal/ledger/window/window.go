@@ -37,6 +37,7 @@ type Window struct {
 	began                           time.Time
 	answers, saved, carried         int
 	fastest, before, earlier, total time.Duration
+	filled                          bool
 }
 
 // Room is how many more bytes may be sent. One save may overdraw it.
@@ -56,7 +57,10 @@ func (w *Window) RoundTrip() time.Duration { return w.trend.last }
 func (w *Window) Trip() time.Duration { return min(w.before, w.earlier) }
 
 // Take counts a request that is sent.
-func (w *Window) Take(bytes int) { w.open += bytes }
+func (w *Window) Take(bytes int) {
+	w.open += bytes
+	w.filled = w.filled || w.Room() <= 0
+}
 
 // Drop ends a request that got no answer. The window starts small again, so that a new leader gets no burst.
 func (w *Window) Drop(bytes int) {
@@ -82,18 +86,18 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 	repeated := min(bytes-saved, w.unanswered)
 	w.unanswered -= repeated
 	w.size = min(w.size+growth*(saved+repeated), w.goal)
-	round := now.Sub(w.began)
-	if round < slack || sent.Before(w.began) {
+	lasted := now.Sub(w.began)
+	if lasted < slack || sent.Before(w.began) {
 		return
 	}
-	mean, rate := w.total/time.Duration(w.answers), float64(w.saved)/round.Seconds()
+	mean, rate := w.total/time.Duration(w.answers), float64(w.saved)/lasted.Seconds()
 	span := min(mean, w.fastest+slack) + slack
 	if w.trend.follow(mean) {
 		span, w.trend.rises = w.fastest/2, 0 // Only new rises halve it again, or others' queue would starve this client.
 	} else if rate = max(kept*w.rate, rate); w.trend.rises < mostRises && (w.fastest-w.before).Abs() < slack/4 {
 		span += w.fastest
 	}
-	w.ceiling.follow(w.fastest, float64(w.carried)/round.Seconds(), w.whole())
+	w.ceiling.follow(round{lasted, w.fastest, float64(w.carried) / lasted.Seconds(), w.open + bytes, w.filled}, w.whole())
 	goal := int(rate * span.Seconds())
 	*w = Window{
 		open: w.open, size: min(w.size+growth*saved, goal), goal: goal, rate: rate, trend: w.trend, ceiling: w.ceiling, began: now,
