@@ -210,6 +210,8 @@ But `packed` and `mixed` now run the `alwayscarry` build, and so meet fewer plai
 | Other planted bugs | They follow their code | As strict |
 | `admission-other-seeds.sh` | Two more tests are expected to fail | No regression: of the seeds 1001 to 1024, the same ones fail on 70d00142. But those are 17 for the failover and 16 for the pause, so both tests' limits fit their usual seed, and not most |
 | The expected failure of seed 920050 | Added, and deleted with its known issue | The seed still fails, and [is laid to the simulation](bugs/a-voter-waits-after-forces.md). This tester did not check that. It is still open whether its force named the entries that it gave up |
+| `TestAPromptRushDoesNotQueue…`, and the lab's cut again | A limit of 1.2 s for 2, and one more assertion | Stricter |
+| The ceiling's two expected failures | Ordinary tests, with their fix | As strict, and one plays both orders. Their controls on a steady route are dropped. This is the tester's own change |
 | `many-tenants`, `TestSmoke`, `internal/released` | A regulator, metrics, and 0.8.0's formats | Stricter. With a regulator the first host makes no load, so runs before and after differ in layout |
 
 **The two seeds are outside the fault model.** The tester reproduced and traced both on the code that showed them, and agrees with [the first traces](seeds-0.8.0.md#the-two-that-lost-an-entry).
