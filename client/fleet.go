@@ -60,7 +60,8 @@ func (c *Client) FleetStatus(ctx context.Context, query api.FleetQuery) (api.Fle
 	for err == nil && whole.Next != "" {
 		var page api.FleetStatus
 		query.After = whole.Next
-		page, err = c.FleetStatusPage(ctx, query)
+		// A caller who repeated the call would read all the earlier pages again.
+		page, err = Retry(ctx, callTimeout, func(ctx context.Context) (api.FleetStatus, error) { return c.FleetStatusPage(ctx, query) })
 		whole.Servers, whole.Next = append(whole.Servers, page.Servers...), page.Next
 	}
 	return whole, err
