@@ -128,7 +128,56 @@ Both programs were a fifth slower in the first round, so the machine was.
 
 Denver is dead there, so that last row is of about one check in a hundred.
 
-`failover` ran once with cac6aa10, while the host took 2.3%. It had 56,318 challenges in flight, and missed 29,074 in a million, all around the death of every coordinator.
+`failover` had 20 cores. The other 12 ran [the probe](probe.md#against-the-lab) and the readers of history in 0.7.0's turns, and nothing in the others, since the browsers' study could not start. **That and the host favour the new side,** so these show only that it is no worse.
+
+| `failover`, 5,982 a second | 0.7.0 | 2fd0fb76 |
+|---|---|---|
+| The host took, % | 14.8, 9.6, 2.9 | 7.3, 4.3, 0.0 |
+| Challenges in flight | 55,721, 56,829, 55,790 | 56,633, 57,165, 55,726 |
+| Missed in a million | 511,964, 54,609, 41,784 | 183,604, 45,122, 39,087 |
+| Checks missed outside faults | 59,105, 1,021, 0 | 36,996, 36, 0 |
+| p99 outside faults, ms | No verdict, no verdict, 150 | No verdict, 447, 67 |
+| Confirmed outside faults, % | 55.6, 84.4, 99.4 | 61.4, 92.4, 99.6 |
+| The pause with every coordinator dead for 1 s, ms | 1,571, 1,430, 1,429 | 1,559, 1,417, 1,407 |
+
+Twenty cores were too few: most refusals said that a coordinator was full. On all 32, of which the host took 2.3%, one run of cac6aa10 had 56,318 in flight and missed 29,074 in a million, all around the death of every coordinator.
+
+## One coordinator
+
+`regionlab coordinator --warm 70000 --span 4s` ran with both fleets at once, on cores 0 to 7 and 16 to 23. The host took 1.9, 3.9 and 0.1% in 0.7.0's turns, and 4.7, 1.0 and 0.1% in the others.
+
+| | 0.7.0 | 2fd0fb76 | By the medians | Mark |
+|---|---|---|---|---|
+| µs a check at 1,500 a second | 1,407, 1,328, 1,289 | 833, 908, 658 | **0.63** | 0.5 |
+| At 6,000 | 593, 568, 579 | 437, 472, 411 | **0.75** | 0.5 |
+| Full, checks a second | 7,478, 9,857, 10,171 | 10,543, 12,195, 12,734 | **1.24** | 1.5 |
+| Full, µs | 492, 393, 376 | 333, 303, 293 | 0.77 | |
+| 1,000 verifiers, µs at 1,500 | 1,487, 1,463, 1,474 | 995, 971, 879 | **1.17** times 400's | 1.1 |
+| At 6,000 | 602, 608, 587 | 482, 491, 429 | 1.10 times 400's | 1.1 |
+| Full, checks a second | 7,939, 8,495, 8,065 | 9,097, 10,026, 12,546 | 1.24 | |
+| Full, µs | 481, 456, 473 | 388, 369, 301 | **1.22** times 400's | 1.1 |
+
+With 400 verifiers, 0.8.0's median ask took 3.1, 5.1 and 15.6 ms at the three rates, and its submission 15.8, 19.5 and 45.6. 0.7.0's took 0.5, 2.1 and 10.9, and 10.8, 17.7 and 68.5.
+So at a low rate turns add about 8 ms to a check, which would explain the longer wait of `three-sites`. [The roofline](coordinator-roofline.md#what-stands-in-the-way) says what stands in the way of the marks.
+
+## History
+
+`BenchmarkCompare` with 500,000 verdicts ran with 2fd0fb76 alone, on those 12 cores. A limit of 75 s cut the first two runs short.
+
+| Thousands of verdicts a second | First | Second | Third |
+|---|---|---|---|
+| `audit compare` | 85, 118, 168 | 139, 173, 181 | 177, 205, 193 |
+| `audit feed` | 45, 40 | 48, 43, 49 | 55, 54, 52 |
+| `/v1/audit` | 9.1, 9.3 | 11.9, 10.2 | 12.1, 12.3, 13.3 |
+
+## Not measured again
+
+These were in the manual, and are earlier releases' figures.
+
+- [A rolling restart](rolling-verifiers.md) of 399 verifiers took 9 minutes on 32 busy cores, and missed 3.3% of checks.
+- With 20,219 small packs, [a search](search-index.md) took 0.4 to 0.7 s, and an erasure 66 to 78 s.
+- Doubling one-core coordinators in `full-coordinators` gave 1.76 times the verdicts.
+- [With 0.3.0](real-provers.md), the Go prover confirmed 69% of bettors, Chromium 41% and Firefox 22%.
 
 ## Homes, phones and VPNs
 
@@ -169,4 +218,4 @@ Against [the runs without patience](ordinary-links.md#patience), the median boun
 | Honest servers that are flagged | Not known | **Not known** |
 
 The two did not run in turn. The count failed because the list of all servers did, with "the ledger did not answer".
-The Go client reads that list in 100 pages, and gave all of them up when one was told retry-later.
+The Go client reads that list in 100 pages, and gave all of them up when one was told retry-later. It now repeats that page.

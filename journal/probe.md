@@ -42,6 +42,13 @@ These are side by side with the lab at 100 checks a second for 9 s, on four core
 
 So it cost confirmations too, in any Go program that makes many checks at once, and an option would have left those as they were. A lone check spins as before.
 
+Another engineer (a model) ran both side by side for 40 s, at 100 checks a second each, on a machine with 32 cores. Neither missed a check.
+
+| | The host took, % | Late start at p99, ms | p99, ms | The lab's p99 |
+|---|---|---|---|---|
+| Before, with the machine idle | 0 | 14.6, 14.5, 14.8 | 70.8, 67.5, 69.5 | 49.3, 48.5, 46.8 |
+| After, on 12 cores beside `failover` | 14.8, 9.6, 2.9 | 7.2, 4.5, 2.9 | 211, 134, 76.7 | 168, 117, 72.4 |
+
 **A wrong guess.** The first load test put each check at a random moment of its own share of a second. Under the thin link that gave submissions a p99 of 70 ms at 165 a second, where the lab's Poisson arrivals had 101.
 A step's checks now come independently. The prober keeps the even spread, so that an outage costs checks in proportion to its length.
 
