@@ -254,6 +254,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 
 - [The earlier testers' scripts, before 0.7.0](testers-scripts.md)
 - [The earlier testers' scripts, before 0.8.0](testers-scripts-0.8.0.md)
+- [The last check of 0.8.0](last-check-0.8.0.md)
 - [A suspended leader commits nothing](suspended-leader.md)
 - [Guards that stopped a healthy service](false-alarms.md)
 - [A load test and a prober](probe.md)
