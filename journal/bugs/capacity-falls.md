@@ -1,6 +1,6 @@
 # A fall in the ledger's capacity ends in a collapse
 
-**Since 0.8.0** admission [counts the queue and rehearses the capacity](../counted-queue.md), and the Go test named here is an ordinary one. `lab/known/capacity-falls.sh` held in its last run, but [some checks still wait over 2 s](../jitter.md#a-fall-to-a-third). The rest of this page is about 0.7.0.
+**Since 0.8.0** admission [counts the queue and rehearses the capacity](../counted-queue.md), and the Go test named here is an ordinary one. `lab/known/capacity-falls.sh` held in its last run, but [some checks still wait over 2 s](../jitter.md#a-fall-to-a-third). [A queue also stays](#a-queue-that-stays-in-080). The rest of this page is about 0.7.0.
 
 **Found by** an independent tester (a model) of overload. **[Fixed](#where-the-queue-stood) for a link that drops packets, and open for other falls.**
 
@@ -83,3 +83,20 @@ At 1,100 a second this design waited 2.9 and 3.1 s, and 1.1 to 1.7 s in four run
 **The cause is not that refusals begin late:** beginning at half of the queue gained little. They begin with 1.2 to 1.4 s of work open, and the service then drops below what the link carries.
 The leader cannot tell its own full link from a slow follower. It tries a second follower and swaps the two, and each change sends the queue again. Freezing the routes is no cure, since a slow follower would then hold saves up for good.
 The next step is a better sign that the queue is on the leader's own link, in `consensus/mend.go`. `TestKnownAFallToAThirdQueuesTooLong` is expected to fail.
+
+## A queue that stays, in 0.8.0
+
+**Open.** A tester (a model) ran the first tester's script again: the links fall to 1 MB/s under 3,000 checks a second, and now carry about 1,700. From 10 s after the fall, at most 5 of 50 seconds may have a p90 over 750 ms.
+
+| Build | Slow seconds, in each run | The p90 at the end |
+|---|---|---|
+| 0.7.0 | 2, and an election | About 100 ms |
+| 70d00142 | 5 or fewer | About 100 ms |
+| 2fd0fb76 | 10, 8 and 21 | 300 to 1,100 ms |
+| 2c9bdd06 | 17 | |
+| dd277e6d, on a busy machine | 11 | |
+| That with `hopefulAim` at 100 ms | 11, all at the end | |
+| That with no ceiling on the window | 23 | |
+
+No challenge expired in the tester's runs, and after 0.7.0 none had an election. The last three rows are a developer's (a model). The cause lies between 70d00142 and 2fd0fb76, and was not traced.
+The tester's guess was the longer queue that admission now aims at, which the row with `hopefulAim` does not bear out.
