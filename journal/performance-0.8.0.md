@@ -177,7 +177,6 @@ These were in the manual, and are earlier releases' figures.
 - [A rolling restart](rolling-verifiers.md) of 399 verifiers took 9 minutes on 32 busy cores, and missed 3.3% of checks.
 - With 20,219 small packs, [a search](search-index.md) took 0.4 to 0.7 s, and an erasure 66 to 78 s.
 - Doubling one-core coordinators in `full-coordinators` gave 1.76 times the verdicts.
-- [With 0.3.0](real-provers.md), the Go prover confirmed 69% of bettors, Chromium 41% and Firefox 22%.
 
 ## Homes, phones and VPNs
 
@@ -219,3 +218,34 @@ Against [the runs without patience](ordinary-links.md#patience), the median boun
 
 The two did not run in turn. The count failed because the list of all servers did, with "the ledger did not answer".
 The Go client reads that list in 100 pages, and gave all of them up when one was told retry-later. It now repeats that page.
+
+14c89d71 then ran once with `--servers 500000` on 24 cores, for 653 s. The host took 6.1%. A million did not fit in the quarter of an hour that was left.
+
+| | 500,000 servers |
+|---|---|
+| Enrolment | 3 min 26 s |
+| Verdicts in ten minutes | 1.27 million, and every server had one |
+| Peak memory of a worker, a coordinator and a replica, MiB | 2,022, 1,925, 816 |
+| Ten moved servers are in the feed | 4 min 7 s |
+| One site's status, ms | 24, 22, 21, 19, 15 |
+| A statement for ten, ms | **5,837,** 23, 26, 20, 21 |
+| States after a restart | 7.5 s |
+| Listing them all | 12.5 s |
+| Honest servers that are flagged at the end | **0 of 493,818** |
+| Misplaced servers that were ever confirmed | 0 of 6,172 |
+
+That counts flags once, after two or three checks of each server. One that came and went would not show. The slow first statement was not traced.
+
+## Browsers
+
+`regionlab browser planned --bettors 400 --browsers chromium,firefox` ran once with 14c89d71, on the 8 cores that those 500,000 servers left.
+
+| | Go, over UDP | Chromium | Firefox |
+|---|---|---|---|
+| Confirmed, % | 54.2 | 15.5 | 5.2 |
+| [With 0.3.0](real-provers.md) and no load | 69 | 41 | 22 |
+| Added to the deciding discs at p50 and p90, km | 11, 39 | 65, 288 | 95, 536 |
+
+**All three are far below 0.3.0's, and this run cannot say whether the product or the machine is why.** The study asks for a quiet machine, and those cores were not:
+just before, three runs of the lab at 100 checks a second had a p99 of 149, 143 and 172 ms on them, where an idle machine gave 48. `probe load` ran beside those three, but its lines were not captured.
+The study needs running on an idle machine, in turn with 0.7.0.
