@@ -277,3 +277,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A second reading of replication and admission](ledger-second-reading.md)
 - [Ten thousand new seeds, before 0.8.0](seeds-0.8.0.md)
 - [A second reading of the last changes before 0.8.0](saves-second-reading.md)
+- [The last checks of 0.8.0](release-0.8.0.md)

@@ -160,6 +160,8 @@ A profile of 110 of the ledger's tests is flat. Its largest part is TLS handshak
 | No debug data | 48 s of 570 | No: `bin/` would lack it, or be compiled twice |
 | Move more to `make test-long` | | No: that only hides the time |
 
+**At the release it is missed with a full cache too.** On two cores of a machine with a load of 15 to 45, 14c89d71 took 783 s, in one run. The tests that this round added are the likely cause, and were not profiled.
+
 With an empty cache, compiling alone takes about five minutes of two cores. So ten minutes would need the tests to compute 40% less.
 
 ### The race detector

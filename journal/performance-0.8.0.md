@@ -248,4 +248,4 @@ That counts flags once, after two or three checks of each server. One that came 
 
 **All three are far below 0.3.0's, and this run cannot say whether the product or the machine is why.** The study asks for a quiet machine, and those cores were not:
 just before, three runs of the lab at 100 checks a second had a p99 of 149, 143 and 172 ms on them, where an idle machine gave 48. `probe load` ran beside those three, but its lines were not captured.
-The study needs running on an idle machine, in turn with 0.7.0.
+One more run, with 61c3a16f on 28 nearly idle cores, confirmed **62.2, 44.5 and 25.2%**, and added 7, 21 and 42 km at p50. So it was mostly the machine. 0.3.0's run drew 2,004 bettors, and 0.7.0 was not run.

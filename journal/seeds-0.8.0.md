@@ -26,7 +26,7 @@ Then b goes back to a disk with 36. No disk has 37 or 38 any more, and the three
 **49253.** a and b commit entry 10, and c has 2. a goes back to a disk with 1, and the ledger is restored elsewhere. The replaced replicas are started again, against the runbook, and b's entries 9 and 10 are damaged.
 a and c both say that they lack those, and a cannot know that its disk is old. So b takes them for uncommitted, and gives them up. This is [an earlier case](bugs/two-damaged-disks-of-a-replaced-ledger.md), whose last step had not been traced.
 
-The simulation now counts both: a forced replica has not caught up while its force has committed nothing, and a replica of a replaced ledger that gives up its damage has lost a disk. That makes it play or check fewer cases, though only ones in which a majority has lost its data.
+The simulation now counts both: a forced replica has not caught up while its force has committed nothing, and a replica of a replaced ledger that gives up its damage has lost a disk. That makes it play or check fewer cases, though only ones in which a majority has lost its data. In a replaced ledger those losses need not be at the same time, since that count never falls.
 
 ## What this does not cover
 

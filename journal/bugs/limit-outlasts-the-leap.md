@@ -55,7 +55,7 @@ Most of what is still refused falls in the seconds when the ledger really is slo
 With stolen time that takes until the third or fourth second, and one play of two gained nothing, since the floor waits for a drain. **The cost** is the last column: a climb ends in a queue.
 
 A climb after 1 or 1.5 delays fails `TestARushCostsOnlyRefusals` and `TestChecksThatTakeLongDoNotMakeTheRateSwing`. An earlier first drain gained nothing, and climbing once the service passes the known capacity gained at most 2%.
-These trials are 78541cbb, on the branch `w/leap-trials`. It has a trace of the bank, and `TestX` plays the table.
+These trials are 78541cbb, on the branch `leap-trials`. It has a trace of the bank, and `TestX` plays the table.
 
 ## Tests
 
