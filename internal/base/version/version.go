@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Release is the newest entry of CHANGELOG.md, with -dev until it is released. packaging/build.sh reads this line.
-const Release = "0.8.0"
+const Release = "0.9.0-dev"
 
 // String returns the release, with the commit if the build recorded it.
 func String() string {
