@@ -21,3 +21,16 @@ func TestEachItemIsDoneOnceWithSoManyAtATime(t *testing.T) {
 		require.Equal(t, 3*time.Second, time.Since(began))
 	})
 }
+
+func TestAStepsPanicIsItsCallers(t *testing.T) {
+	items := make([]int, 5)
+	defer func() {
+		require.Contains(t, recover(), "a bug")
+		require.Equal(t, []int{1, 1, 0, 0, 0}, items)
+	}()
+	parallel.AtMost(1, items, func(i int, item *int) {
+		if *item = 1; i == 1 {
+			panic("a bug")
+		}
+	})
+}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sort"
 	"strings"
@@ -53,6 +54,10 @@ func (f format[T]) Put(tx *Tx, id string, value T) {
 
 func (f format[T]) putIn(tx *Tx, part *ledger.Txn, id string, value *T) {
 	stored := tx.encode(value)
+	// Every coordinator reads every change, and may skip none. One that could not be read would stop them all.
+	if _, err := decode[T](stored); err != nil && tx.err == nil {
+		tx.err = fmt.Errorf("catalog entry %q could not be read back: %w", f.key(id), err)
+	}
 	part.Put = append(part.Put, ledger.KV{Key: f.key(id), Value: stored})
 	f.list(tx, id, value, stored)
 }

@@ -6,6 +6,7 @@ import (
 
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/redaction"
@@ -33,7 +34,7 @@ func (s *Service) read(ctx context.Context, query ledger.Query, take func(ledger
 		for more := true; more; {
 			page, err := s.Ledger.Read(reading, query)
 			decode := sync.OnceValue(func() []decoded { return decodePage(page, err) })
-			ahead.Go(func() { decode() })
+			ahead.Go(func() { _ = web.Contain(func() { decode() }) }) // A panic comes again to the page's reader.
 			select {
 			case pages <- decode:
 				query.After, more = page.Next, err == nil && page.More

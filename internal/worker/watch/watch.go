@@ -147,7 +147,7 @@ func (s *Service) every(ctx context.Context, period time.Duration, ready func() 
 	for ticks := time.Tick(period); ctx.Err() == nil; {
 		// A coordinator that is not ready says why elsewhere.
 		if ready() {
-			if err := job(ctx); err != nil && ctx.Err() == nil {
+			if err := contained(func() error { return job(ctx) }); err != nil && ctx.Err() == nil {
 				s.Log.Warn("watch: cannot "+what, "error", err)
 			}
 		}
@@ -156,6 +156,14 @@ func (s *Service) every(ctx context.Context, period time.Duration, ready func() 
 		case <-ctx.Done():
 		}
 	}
+}
+
+// contained makes an error of a job's panic. A bug that one tenant's data meets would otherwise end the process at every start.
+func contained(job func() error) (err error) {
+	if bug := web.Contain(func() { err = job() }); bug != nil {
+		return bug
+	}
+	return err
 }
 
 // instant turns the ledger's milliseconds into a time, and zero into the zero time.
