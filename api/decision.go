@@ -16,6 +16,9 @@ type DevicePosition struct {
 	Flags []DeviceFlag `json:"flags,omitempty"`
 }
 
+// MaxAccuracyKm is the poorest accuracy that an ask's device may state. Such a circle holds the whole Earth.
+const MaxAccuracyKm = 20_016
+
 // MaxDeviceAgeSeconds is how long before or after its challenge a device's position may be dated.
 const MaxDeviceAgeSeconds = 120
 

@@ -2551,7 +2551,7 @@ components:
       required: [position, accuracy_km]
       properties:
         position: {$ref: '#/components/schemas/Point'}
-        accuracy_km: {type: number, exclusiveMinimum: 0, description: How far from the position the device may be.}
+        accuracy_km: {type: number, exclusiveMinimum: 0, maximum: 20016, description: How far from the position the device may be.}
         measured_at:
           description: When the position was measured. More than 120 s from the challenge's issue gives the doubt device_stale.
           type: string

@@ -88,6 +88,9 @@ func checkDecisionFields(ask *api.Ask) error {
 	if err := decision.CheckDevice(*ask.Device); err != nil {
 		return api.Refuse(api.CodeBadRequest, "device %v", err)
 	}
+	if ask.Device.AccuracyKm > api.MaxAccuracyKm {
+		return api.Refuse(api.CodeBadRequest, "device.accuracy_km is over the limit of %d, which holds the whole Earth", api.MaxAccuracyKm)
+	}
 	return nil
 }
 

@@ -13,6 +13,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -153,7 +154,7 @@ func (c *Coordinator) judgeAll(batch []*pending) {
 		c.saveSettled(batch)
 	case len(batch) == 1:
 		c.fail(batch[0], err)
-	default: // Judged one by one, only the submission that caused the panic fails.
+	default: // Judged one by one, only the submission that was the cause fails.
 		for one := range slices.Chunk(batch, 1) {
 			c.judgeAll(one)
 		}
@@ -280,9 +281,10 @@ func (c *Coordinator) newPending(ctx context.Context, s *submitting) (*pending, 
 	return p, err
 }
 
-// judge decides a batch. Together, signatures are cheaper to check. It fails on a panic, or if an intricate check gets no
-// turn of its tenant's.
+// judge decides a batch. Together, signatures are cheaper to check. It fails on a panic, if a record is unfit to save, or
+// if an intricate check gets no turn of its tenant's.
 func (c *Coordinator) judge(batch ...*pending) error {
+	var unfit error
 	decide := func() {
 		cases := make([]record.Case, len(batch))
 		for i, p := range batch {
@@ -291,12 +293,19 @@ func (c *Coordinator) judge(batch ...*pending) error {
 		record.Decide(cases...)
 		for _, p := range batch {
 			p.proposed, p.retryHint = p.Record.Encode(), c.retryHint(p.Case)
+			unfit = cmp.Or(unfit, record.CheckFitToSave(p.proposed))
 		}
 	}
+	var err error
 	if p := batch[0]; p.shapes.intricate() {
-		return inTurn(context.Background(), c.turns, longTurnWait, accountOf(&p.Record.Challenge.Terms), timeJudging(p.shapes, decide))
+		err = inTurn(context.Background(), c.turns, longTurnWait, accountOf(&p.Record.Challenge.Terms), timeJudging(p.shapes, decide))
+	} else {
+		err = web.Contain(decide)
 	}
-	return web.Contain(decide)
+	if err == nil && unfit != nil { // Retry-later would have the caller take it to every coordinator.
+		return api.Refuse(api.CodeBadToken, "this check was not saved, since its record could not be signed or read back (%v): ask for a new challenge", unfit)
+	}
+	return err
 }
 
 // save sends a judged batch to the ledger, and calls then with the first submissions of each part that has its results. It does not block.

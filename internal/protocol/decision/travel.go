@@ -43,7 +43,16 @@ func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 	if from.Within == nil && from.Device == nil || reachKm(secondsBetween(place{issuedAt: from.IssuedAt}, place{issuedAt: issuedAt})) >= geo.HalfTurnKm {
 		return nil
 	}
-	return &from
+	return new(withinEarth(from))
+}
+
+// withinEarth gives a device that could be anywhere the radius of api.MaxAccuracyKm, which says the same. Release 0.8.0 took
+// and signed any accuracy.
+func withinEarth(from api.Origin) api.Origin {
+	if from.Device != nil && from.Device.RadiusKm > api.MaxAccuracyKm {
+		from.Device = &api.Circle{Centre: from.Device.Centre, RadiusKm: api.MaxAccuracyKm}
+	}
+	return from
 }
 
 // keepTighterTiming gives the later origin the earlier one's timed circle, as it has grown since, if that is the smaller.
@@ -135,6 +144,10 @@ func overrules(later *api.Claims, deviceBorneOut bool, earlier *api.Origin) bool
 func TravelOf(from *api.Origin, to *api.Finding, issuedAt int64) *api.Travel {
 	if from == nil {
 		return nil
+	}
+	// Release 0.8.0 saved such origins, and JSON cannot hold them. It signed every finite one, so those must stay as they are.
+	if from.Device != nil && math.IsInf(from.Device.RadiusKm, 1) {
+		from = new(withinEarth(*from))
 	}
 	before, now := placesOf(from), [2]place{{to.Within, issuedAt, 0}, devicePlace(to, issuedAt)}
 	travel := &api.Travel{From: *from, Seconds: secondsBetween(before[0], now[0])}

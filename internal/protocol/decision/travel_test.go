@@ -1,6 +1,7 @@
 package decision_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -227,4 +228,15 @@ func TestTravelSaysWhenItClears(t *testing.T) {
 
 	second.Rule = api.DatedRule
 	assert.Zero(t, decision.TravelOf(&travel.From, &second.Finding, 60).ClearsAt, "an earlier rule's token stays as it was")
+}
+
+func TestAnAccuracyThatRelease080SignedIsHandedOnWithinTheEarth(t *testing.T) {
+	vague, far := says(0, newark, 5), proves(1, denver)
+	vague.Device.AccuracyKm = math.MaxFloat64
+	from := decision.OriginOf(&api.Claims{Finding: vague.Finding}, 1)
+	assert.EqualValues(t, api.MaxAccuracyKm, from.Device.RadiusKm)
+
+	from.Device.RadiusKm = math.MaxFloat64
+	far.Rule, far.Travel = api.DiscsRule, &api.Travel{From: *from, Impossible: true}
+	assert.EqualValues(t, api.MaxAccuracyKm, decision.OriginOf(&api.Claims{Finding: far.Finding, IssuedAt: 1}, 2).Device.RadiusKm)
 }
