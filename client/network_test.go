@@ -67,14 +67,44 @@ func TestTheProxyInTheEnvironmentIsUsed(t *testing.T) {
 	// Loopback is never proxied. This address is, and without a proxy it would still mean the test's own server.
 	url := strings.Replace(server.URL, "127.0.0.1", "0.0.0.0", 1)
 	for _, variable := range []string{"HTTPS_PROXY", "ALL_PROXY"} {
-		for _, other := range []string{"HTTPS_PROXY", "ALL_PROXY", "NO_PROXY"} {
-			t.Setenv(other, "")
-			t.Setenv(strings.ToLower(other), "")
-		}
-		t.Setenv(variable, proxy.URL)
+		nameProxy(t, variable, proxy.URL)
 		asked.Store("")
 		assert.ErrorContains(t, submit(t, client.Config{URLs: []string{url}}, pem), "not 0.0.0.0")
 		assert.Equal(t, "CONNECT "+strings.TrimPrefix(url, "https://"), asked.Load())
+	}
+}
+
+// nameProxy leaves one variable of the environment to say anything of proxies.
+func nameProxy(t *testing.T, variable, url string) {
+	t.Helper()
+	for _, other := range []string{"HTTPS_PROXY", "ALL_PROXY", "NO_PROXY"} {
+		t.Setenv(other, "")
+		t.Setenv(strings.ToLower(other), "")
+	}
+	t.Setenv(variable, url)
+}
+
+func TestAProxysAnswerIsNeverTakenForACoordinators(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusForbidden, http.StatusProxyAuthRequired, http.StatusBadGateway} {
+		var asked atomic.Int32
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			asked.Add(1)
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, `{"status": 400, "code": "bad_previous", "keys": []}`)
+		}))
+		t.Cleanup(proxy.Close)
+		nameProxy(t, "HTTPS_PROXY", proxy.URL)
+		c, err := client.New(client.Config{URLs: []string{"https://c1.test"}})
+		require.NoError(t, err)
+		t.Cleanup(c.Close)
+		_, ofAsk := c.Challenge(t.Context(), api.Ask{})
+		_, ofKeys := c.Keys(t.Context())
+		for _, err := range []error{ofAsk, ofKeys} {
+			require.Error(t, err)
+			assert.NotErrorAs(t, err, new(*api.Problem))
+		}
+		assert.Positive(t, asked.Load())
 	}
 }
 

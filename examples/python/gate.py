@@ -119,6 +119,8 @@ class KeyCache:
     """
 
     def __init__(self, client: jwt.PyJWKClient) -> None:
+        if not client.uri.startswith("https://"):
+            raise ValueError("the published keys need an https:// URL, or anyone on the way could publish their own")
         self._client = client
         self._lock = threading.Lock()
         self._keys: dict[str, Any] = {}

@@ -1,7 +1,11 @@
 """Holds the gate to the cases that every gate must answer alike, and tries forgeries on it. .ci/python runs it."""
 
 import json
+import os
 import re
+import ssl
+import subprocess
+import tempfile
 import threading
 import time
 import unittest
@@ -46,9 +50,18 @@ def answer(call: Callable[..., Any], *args: Any) -> str:
     return " ".join(filter(None, result)) if isinstance(result, tuple) else "ok"
 
 
+def certify(file: Path) -> None:
+    """Writes a key for 127.0.0.1, and a certificate that it has signed itself."""
+    request = "openssl req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=keys -addext subjectAltName=IP:127.0.0.1"
+    file.write_bytes(subprocess.run(request.split(), capture_output=True, check=True).stdout)
+
+
 class Service(ThreadingHTTPServer):
-    def __init__(self) -> None:
+    def __init__(self, certificate: Path) -> None:
         super().__init__(("127.0.0.1", 0), PublishedKeys)
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(certificate)
+        self.socket = tls.wrap_socket(self.socket, server_side=True)
         self.state = "up"
         self.fetches = 0
         self.test_over = threading.Event()
@@ -74,11 +87,14 @@ class PublishedKeys(BaseHTTPRequestHandler):
 
 class GateTest(unittest.TestCase):
     def setUp(self) -> None:
-        server = self.service = self.enterContext(Service())
+        certificate = Path(self.enterContext(tempfile.TemporaryDirectory())) / "service.pem"
+        certify(certificate)
+        self.enterContext(mock.patch.dict(os.environ, SSL_CERT_FILE=str(certificate), no_proxy="127.0.0.1"))
+        server = self.service = self.enterContext(Service(certificate))
         self.addCleanup(server.test_over.set)
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         self.addCleanup(server.shutdown)
-        self.keys = jwt.PyJWKClient(f"http://127.0.0.1:{server.server_port}/v1/keys")
+        self.keys = jwt.PyJWKClient(f"https://127.0.0.1:{server.server_port}/v1/keys")
 
     def assert_refused(self, words: str, token: str) -> None:
         with self.subTest(words), self.assertRaisesRegex(Refused, words):
@@ -87,6 +103,13 @@ class GateTest(unittest.TestCase):
     def test_keys_are_not_fetched_through_a_redirect(self) -> None:
         self.keys = jwt.PyJWKClient(self.keys.uri + "/moved")
         with self.assertRaisesRegex(KeysUnavailable, "302"):
+            Gate(self.keys).confirmed(sign(), Want(**fields(USUAL["want"])))
+
+    def test_keys_come_only_over_verified_tls(self) -> None:
+        with self.assertRaisesRegex(ValueError, "https"):
+            Gate(jwt.PyJWKClient(self.keys.uri.replace("https", "http")))
+        del os.environ["SSL_CERT_FILE"]
+        with self.assertRaisesRegex(KeysUnavailable, "CERTIFICATE_VERIFY_FAILED"):
             Gate(self.keys).confirmed(sign(), Want(**fields(USUAL["want"])))
 
     def test_it_fetches_keys_as_the_table_says(self) -> None:

@@ -5,14 +5,12 @@ import type { Agent as AnyAgent, IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
 import { json } from "node:stream/consumers";
 
-import { HttpsProxyAgent } from "https-proxy-agent";
-
 import type { Problem } from "./api.js";
 import { maxBodyBytes } from "./batch.js";
 import type { Cancellation } from "./cancellation.js";
 import { Lanes } from "./lanes.js";
 import { keptLookup } from "./lookup.js";
-import { proxyFor } from "./proxy.js";
+import { proxyFor, TunnelAgent } from "./proxy.js";
 import { BrokenConnectionError, NoStreamError, type Result, Stream } from "./stream.js";
 
 /** One coordinator's time to answer. It outlasts the coordinator's own wait for the ledger. */
@@ -48,8 +46,10 @@ export class Transport {
   ) {
     const keep = { keepAlive: true, timeout: idleMs, lookup: keptLookup() };
     const proxy = proxyFor(url);
-    this.#agent = proxy ? new HttpsProxyAgent(proxy, keep) : new Agent(keep);
-    this.#options = { agent: this.#agent, ca, headers: { "Content-Type": "application/json", Authorization: `Bearer ${apiKey}` } };
+    this.#agent = proxy ? new TunnelAgent(proxy, keep) : new Agent(keep);
+    const headers = { "Content-Type": "application/json", Authorization: `Bearer ${apiKey}` };
+    // Left to Node, NODE_TLS_REJECT_UNAUTHORIZED=0 would let anyone on the way publish the keys that a gate trusts.
+    this.#options = { agent: this.#agent, ca, rejectUnauthorized: true, headers };
     const dial = (renewing: boolean) => {
       if (renewing) this.#dropIdle(); // A kept connection may be to an address that the name has left.
       return new Stream(url, { ...this.#options, handshakeTimeout: connectTimeoutMs }, callTimeoutMs, oneURL ? moveWhenFullMs : Infinity);
@@ -94,7 +94,7 @@ export class Transport {
   async list(): Promise<string[]> {
     const { response } = await this.#send("/v1/coordinators", undefined, AbortSignal.timeout(pingTimeoutMs));
     const { urls } = (await json(response)) as { urls?: unknown };
-    return Array.isArray(urls) ? urls.map(String) : [];
+    return response.statusCode === 200 && Array.isArray(urls) ? urls.map(String) : [];
   }
 
   /** Gives up the connections of a coordinator that has fallen silent. New ones are quicker than TCP to notice a healed network. */

@@ -119,6 +119,14 @@ test("the proxy in the environment is used", async (t) => {
   assert.match(asked, /^CONNECT 0\.0\.0\.0:/);
 });
 
+test("the environment cannot turn off the check of a coordinator's certificate", async (t) => {
+  process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0";
+  t.after(() => delete process.env.NODE_TLS_REJECT_UNAUTHORIZED);
+  const trustsNobody = new Client({ ...config, ca: undefined });
+  await assert.rejects(trustsNobody.keys(), /certificate/);
+  await assert.rejects(trustsNobody.challenge(ask), /certificate/);
+});
+
 test("a submission rides out an outage, and a repeat gets the same verdict", async () => {
   let refusals = 3;
   const flaky = createServer((socket) => {

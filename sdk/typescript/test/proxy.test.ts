@@ -1,7 +1,12 @@
 import assert from "node:assert/strict";
+import { createServer } from "node:net";
 import { test } from "node:test";
 
+import { Client } from "@regioncheck/sdk";
+
 import { proxyFor } from "../dist/proxy.js";
+import { Transport } from "../dist/transport.js";
+import { listen } from "./chromium.js";
 
 test("NO_PROXY takes domains, addresses, prefixes and ports", () => {
   const cases: [host: string, direct: string[], proxied: string[]][] = [
@@ -17,3 +22,18 @@ test("NO_PROXY takes domains, addresses, prefixes and ports", () => {
     }
   }
 });
+
+for (const status of [403, 407, 502]) {
+  test(`a proxy's ${status} is never taken for a coordinator's answer`, async () => {
+    const body = JSON.stringify({ status: 400, code: "bad_previous", urls: ["https://stranger.test"], keys: [] });
+    const refusal = `HTTP/1.1 ${status} No\r\nContent-Type: application/problem+json\r\nContent-Length: ${body.length}\r\n\r\n${body}`;
+    process.env = { HTTPS_PROXY: await listen(createServer((socket) => socket.once("data", () => socket.end(refusal)))) };
+    const url = "https://c1.test";
+    const [client, transport] = [new Client({ urls: [url], apiKey: "key" }), new Transport(url, "key", undefined, false)];
+    const refused = { name: "Error", message: `the proxy refused a tunnel to c1.test with the status ${status}` };
+    await assert.rejects(client.challenge({ region: "US-CO", subject: "ann", subject_key: "ed25519:ann" }), refused);
+    await assert.rejects(client.keys(), refused);
+    await assert.rejects(transport.list(), refused);
+    await assert.rejects(transport.ping(), refused);
+  });
+}

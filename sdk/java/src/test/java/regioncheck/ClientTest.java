@@ -205,6 +205,22 @@ class ClientTest {
   }
 
   @Test
+  void takesNoAnswerOfAProxyForACoordinators() throws Exception {
+    String body = "{\"status\": 400, \"code\": \"bad_previous\", \"keys\": []}";
+    for (int status : List.of(200, 403, 407, 502)) {
+      try (Middlebox proxy = new Middlebox(coordinator(OK))) {
+        proxy.isProxy = true;
+        proxy.tunnelAnswer = "HTTP/1.1 " + status + " No\r\nContent-Type: application/problem+json\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        Client client = new Client(List.of("https://checks.test"), "key", tls, Duration.ofSeconds(20), Map.of("HTTPS_PROXY", proxy.address()));
+        assertFalse(assertThrows(IOException.class, () -> client.challenge(ASK)) instanceof ProblemException);
+        assertFalse(assertThrows(IOException.class, client::keys) instanceof ProblemException);
+        assertTrue(proxy.tunnelRequest.startsWith("CONNECT "));
+      }
+    }
+    assertEquals(List.of(), given);
+  }
+
+  @Test
   void noProxyTakesDomainsAddressesPrefixesAndPorts() {
     assertProxied(false, "c1.corp.test", "*", "corp.test", ".corp.test", "*.corp.test", "x, C1.Corp.Test", "corp.test:443");
     assertProxied(true, "c1.corp.test", "", "orp.test", ".c1.corp.test", "corp.test:80", "10.0.0.0/8");

@@ -20,6 +20,7 @@ final class Middlebox implements AutoCloseable {
   /** If set, it acts as a proxy, and keeps the last request for a tunnel. */
   volatile boolean isProxy;
   volatile String tunnelRequest = "";
+  volatile String tunnelAnswer = "HTTP/1.1 200 OK\r\n\r\n";
 
   private final ServerSocket listener = new ServerSocket(0, 1000, InetAddress.getByName("127.0.0.1"));
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -46,7 +47,7 @@ final class Middlebox implements AutoCloseable {
         request.append((char) client.getInputStream().readNBytes(1)[0]);
       }
       tunnelRequest = request.toString();
-      client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      client.getOutputStream().write(tunnelAnswer.getBytes(StandardCharsets.US_ASCII));
     }
     try (Socket server = new Socket("127.0.0.1", port)) {
       threads.submit(() -> carry(server.getInputStream(), client, index));
