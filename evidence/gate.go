@@ -69,7 +69,7 @@ func (e *NotClearError) Error() string {
 
 // Gate checks verdicts' tokens for a service that relies on them. It is safe for concurrent use.
 type Gate struct {
-	// Keys fetches the published keys, as client.Client.Keys does. The gate uses them for at most api.JWKSLife.
+	// Keys fetches the published keys, as client.Client.Keys does. The gate uses them for a minute, or for api.JWKSLife while its fetches fail.
 	Keys func(context.Context) (api.JWKS, error)
 	// Lab accepts verdicts from a slowed map.
 	Lab bool

@@ -23,7 +23,7 @@ func TestKnownAGateKeepsARevokedSigningKey(t *testing.T) {
 		require.NoError(t, err)
 
 		published = api.JWKS{}
-		time.Sleep(api.JWKSLife - time.Second)
+		time.Sleep(askWithin - time.Second)
 		keys, err := cache.get(t.Context(), fetch, api.JWKSLife)
 		require.NoError(t, err)
 		synctest.Wait()

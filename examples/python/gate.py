@@ -26,9 +26,9 @@ WAIVERS = ("anchor", "survive_liar")
 STATED_DOUBTS = ("impossible_travel", "device_flagged", "device_stale")
 # The doubts that stop a CONFIRMED. That a device is missing or vague says nothing against one.
 AGAINST_CONFIRMED = (*STATED_DOUBTS, "device_outside", "device_contradicted")
-# The published keys are used for KEYS_LIFE seconds at most. They are fetched again in the background after RENEW_AFTER,
-# so the rest of their life covers an outage.
-KEYS_LIFE, RENEW_AFTER = 300, 60
+# The published keys are fetched again in the background after RENEW_AFTER seconds. They are used only if a fetch that began
+# within ASK_WITHIN has ended. So only a gate that has just found itself cut off uses older ones, for KEYS_LIFE at most.
+KEYS_LIFE, ASK_WITHIN, RENEW_AFTER = 300, 60, 30
 # A fetch's result stands for REFETCH_PAUSE, so that made-up key ids and outages cause few requests.
 REFETCH_PAUSE, FETCH_TIMEOUT = 1, 5
 
@@ -125,23 +125,33 @@ class KeyCache:
         self._lock = threading.Lock()
         self._keys: dict[str, Any] = {}
         self._fetched_at = -math.inf
+        # When the latest fetch that has ended began, or the latest wait that failed.
+        self._tried_at = -math.inf
         # The latest fetch, which callers share until _next_fetch_at.
         self._fetch: Future[dict[str, Any]] = Future()
         self._next_fetch_at = -math.inf
 
     def get(self, kid: str) -> Any:
-        """Returns None if no such key is published. It waits for a fetch only if it lacks the key."""
+        """Returns None if no such key is published."""
         with self._lock:
-            age = time.monotonic() - self._fetched_at
-            if age < KEYS_LIFE and kid in self._keys:
-                if age >= RENEW_AFTER:
+            now = time.monotonic()
+            if self._holds(kid, KEYS_LIFE) and now - self._tried_at < ASK_WITHIN:
+                if not self._holds(kid, RENEW_AFTER):
                     self._renew()
                 return self._keys[kid]
             fetch = self._renew()
         try:
             return fetch.result(FETCH_TIMEOUT).get(kid)
         except Exception as error:
+            with self._lock:
+                self._tried_at = now
+                if self._holds(kid, KEYS_LIFE):
+                    return self._keys[kid]
             raise KeysUnavailable(f"could not fetch the published keys: {error!r}") from error
+
+    def _holds(self, kid: str, max_age: float) -> bool:
+        """Needs the lock."""
+        return kid in self._keys and time.monotonic() - self._fetched_at < max_age
 
     def _renew(self) -> Future[dict[str, Any]]:
         """Needs the lock."""
@@ -161,6 +171,7 @@ class KeyCache:
             # After its time is up, a later fetch may have brought newer keys.
             if fetch is self._fetch:
                 self._next_fetch_at = time.monotonic() + REFETCH_PAUSE
+                self._tried_at = began
                 if failure is None:
                     self._keys, self._fetched_at = keys, began
         if failure is None:

@@ -2,7 +2,7 @@
 
 **Found by** reviewers (models) of the gate and the console, by reading.
 
-**How it shows.** A gate takes a revoked signing key until it next fetches the keys, which is after a minute, or five if its fetches fail. Until 0.8.0, a coordinator that had lost the ledger took a revoked API key for the console's sign-in and its view of the replicas.
+**How it shows.** A gate takes a revoked signing key until it next fetches the keys, which is within a minute, [idle or not](idle-gate-keeps-a-revoked-key.md), or five if its fetches fail. Until 0.8.0, a coordinator that had lost the ledger took a revoked API key for the console's sign-in and its view of the replicas.
 
 On every other route an API key ends when its revocation is answered, since [changes wait for all coordinators](cut-off-coordinator-old-terms.md).
 

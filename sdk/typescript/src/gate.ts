@@ -78,7 +78,7 @@ export function freshUntil({ iat, exp, life_seconds }: Claims): number {
 }
 
 export interface GateConfig {
-  /** Fetches the published keys, as `Client.keys` does. The gate uses them for at most five minutes. */
+  /** Fetches the published keys, as `Client.keys` does. The gate uses them for a minute, or for five while its fetches fail. */
   keys: () => Promise<JSONWebKeySet>;
   /** Accepts verdicts from a slowed map. */
   lab?: boolean;
