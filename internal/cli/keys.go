@@ -151,7 +151,8 @@ func (a *app) keysEndorseCommand() *cobra.Command {
 		Use:   "endorse FILE",
 		Short: "Change the audit key",
 		Long: `Make the key in FILE the audit key, by endorsing with it every signing key that is not revoked.
-Auditors pin the new key for new exports, and keep the old one for those that they hold.`,
+Auditors pin the new key for new exports, and keep the old one for those that they hold,
+unless a signing key that it endorsed has leaked.`,
 		Example: "  regioncheck keygen new-audit.key && regioncheck keys endorse new-audit.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
@@ -172,6 +173,10 @@ Auditors pin the new key for new exports, and keep the old one for those that th
 	}
 }
 
+// stillEndorsed names the step that a signing key's revocation cannot take itself. Nothing that the service does reaches an offline check.
+const stillEndorsed = `An export or statement that a revoked signing key signs still verifies with the audit key that endorsed it.
+If the signing key has leaked, replace the audit key with "keys endorse", and have auditors discard the old one.`
+
 func (a *app) keysRevokeCommand() *cobra.Command {
 	var force bool
 	command := &cobra.Command{
@@ -179,8 +184,10 @@ func (a *app) keysRevokeCommand() *cobra.Command {
 		Short: "Stop accepting a key that is no longer in use",
 		Long: `Stop accepting a key that is no longer in use, once nothing depends on it.
 
-A retired signing key needs --force, because the tokens and exports that it signed stop verifying.
-The verdicts themselves are not lost: read again, they come signed with the active key.`,
+A retired signing key needs --force, because the tokens that it signed stop verifying.
+The verdicts themselves are not lost: read again, they come signed with the active key.
+
+` + stillEndorsed,
 		Example: "  regioncheck keys revoke 9c41e07b",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
@@ -191,6 +198,9 @@ The verdicts themselves are not lost: read again, they come signed with the acti
 			})
 			if err != nil {
 				return err
+			}
+			if key.Kind == api.KeySigning {
+				fmt.Fprintln(cmd.ErrOrStderr(), stillEndorsed)
 			}
 			return a.sayKey(cmd, key)
 		}),
