@@ -23,7 +23,13 @@ const longestSeconds = 240;
 const [msPerKm, shortestMs] = [30_000, 30_000];
 
 // A page's geolocation is easy to fake. A real book uses a product that resists that, and timing catches the fakes from far away.
-const deviceSchema = z.object({ lat: z.number().min(-90).max(90), lon: z.number().min(-180).max(180), accuracy_m: z.number().positive() });
+const deviceSchema = z.object({
+  lat: z.number().min(-90).max(90),
+  lon: z.number().min(-180).max(180),
+  accuracy_m: z.number().positive(),
+  // An age, unlike a date, is right on a device whose clock is wrong.
+  age_ms: z.number().min(0).max(1e12).default(0),
+});
 // A real backend takes the player from their login.
 const player = z.string().trim().min(1).max(32);
 
@@ -114,7 +120,11 @@ export class Book {
       expect_address: address,
       fresh_seconds: longestSeconds,
       // With these the service signs the decision, so the log shows why each bet was taken.
-      device: device && { position: { lat: device.lat, lon: device.lon }, accuracy_km: device.accuracy_m / 1000 },
+      device: device && {
+        position: { lat: device.lat, lon: device.lon },
+        accuracy_km: device.accuracy_m / 1000,
+        measured_at: new Date(Date.now() - device.age_ms).toISOString(),
+      },
       network,
       near_km: (network && this.rules.nearKmOn?.[network]) ?? this.rules.nearKm,
       patience_ms: patienceMs,
@@ -171,7 +181,9 @@ export class Book {
 
     const { iat, min_km_inside, device } = found.claims;
     const depthKm = min_km_inside ?? (device ? device.km_inside - device.accuracy_km : 0);
-    const leftMs = Math.min(iat * 1000 + Math.max(shortestMs, depthKm * msPerKm), freshUntil(found.claims)) - Date.now();
+    // A bettor who is taken on the device's word may have been driving since the device measured.
+    const placedAt = iat - (found.result === "near" ? Math.max(device?.age_seconds ?? 0, 0) : 0);
+    const leftMs = Math.min(placedAt * 1000 + Math.max(shortestMs, depthKm * msPerKm), freshUntil(found.claims)) - Date.now();
     if (leftMs <= 0) throw new RecheckError("the bettor may have reached the border since the last check");
     return { ...found, taken: found.result !== "neither", nearKm, recheckInSeconds: Math.floor(leftMs / 1000) };
   }

@@ -19,6 +19,8 @@ const words = {
 };
 /** The backend's answer to a bet that needs a new location check. */
 const recheck = 428;
+/** A position this old still finds the right verifiers. A check takes none from the cache, since the bettor may have left the state. */
+const hintAgeMs = 60_000;
 
 let session = "";
 let prepared: string[] = [];
@@ -30,7 +32,7 @@ const fields = element("fields", HTMLFieldSetElement);
 form.addEventListener("input", () => void prepare().catch(() => undefined), { once: true });
 
 async function prepare(): Promise<void> {
-  const device = new FormData(form).has("locate") ? await locate() : undefined;
+  const device = new FormData(form).has("locate") ? await locate(hintAgeMs) : undefined;
   prepared = await prover.prepare(await read<Preparation>(await post("/prepare", { device })));
 }
 
@@ -54,7 +56,7 @@ async function placeBet(entered: FormData): Promise<void> {
   let answer = await post("/bet", { ...slip, session });
   const checked = answer.status === recheck;
   if (checked) {
-    const device = entered.has("locate") ? await locate() : undefined;
+    const device = entered.has("locate") ? await locate(0) : undefined;
     const opened = await read<Opened>(await post("/open", { player, device, prepared, subjectKey: await prover.subjectKey() }));
     [session, prepared] = [opened.session, []];
     for (let { assignment }: Proved = opened; assignment; ) {
@@ -68,12 +70,14 @@ async function placeBet(entered: FormData): Promise<void> {
 }
 
 /** Resolves to undefined if the user or the device will not say. */
-function locate(): Promise<Glance["device"]> {
+function locate(maximumAge: number): Promise<Glance["device"]> {
   return new Promise((resolve) => {
     navigator.geolocation.getCurrentPosition(
-      ({ coords }) => resolve({ lat: coords.latitude, lon: coords.longitude, accuracy_m: coords.accuracy }),
+      ({ coords, timestamp }) => {
+        resolve({ lat: coords.latitude, lon: coords.longitude, accuracy_m: coords.accuracy, age_ms: Math.max(Date.now() - timestamp, 0) });
+      },
       () => resolve(undefined),
-      { timeout: 3000, maximumAge: 60_000 },
+      { timeout: 3000, maximumAge },
     );
   });
 }

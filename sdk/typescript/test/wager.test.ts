@@ -127,6 +127,29 @@ test("a session near the border is rechecked sooner", async (t) => {
   await book.bet({ player: "ann", session });
 });
 
+test("a check takes no position from the browser's cache, and says how old its own is", async () => {
+  const { page, bet } = await visit(inDenver, denver);
+  // This browser has driven from Denver to Cheyenne, and its last fix there was three minutes ago.
+  await page.evaluate(([cached, newest]) => {
+    navigator.geolocation.getCurrentPosition = (found, _, options) => {
+      const { lat, lon } = options?.maximumAge ? cached : newest;
+      found({ coords: { latitude: lat, longitude: lon, accuracy: 20 }, timestamp: Date.now() - 180_000 } as GeolocationPosition);
+    };
+  }, [denver, cheyenne] as const);
+  assert.match(await bet(), /^Bet not taken.*too old.*outside Colorado/s);
+});
+
+test("the time to the border counts from the device's position", async (t) => {
+  const issued = Math.floor(Date.now() / 1000);
+  const claims = { iat: issued, exp: issued + 240, device: { km_inside: 2, accuracy_km: 0, age_seconds: 50 } };
+  const answer = () => Promise.resolve({ token: "token" });
+  const book = new Book({ challenge: answer, submit: answer }, { locate: () => Promise.resolve({ result: "near", claims }) }, {});
+  const { session } = await book.open({ player: "ann", subjectKey: "key" });
+  await book.prove({ session });
+  t.mock.method(Date, "now", () => issued * 1000 + 10_000);
+  await assert.rejects(book.bet({ player: "ann", session }), /may have reached the border/);
+});
+
 test("a bettor who gives no location gets a second look, whose verdict decides", async () => {
   const hint = { lat: 39.7, lon: -105 };
   const asks: object[] = [];
