@@ -17,7 +17,7 @@ const (
 	RouteRewritten RouteCause = "address_rewritten"
 	// RouteIPVersion means that it is listed by other IP versions than most verifiers, which must all see one address.
 	RouteIPVersion RouteCause = "ip_version"
-	// RouteUntested means that the coordinator has no network of that IP version. It says nothing against the verifier.
+	// RouteUntested means that the coordinator has no network of that IP version, or that its name server fails. It says nothing against the verifier.
 	RouteUntested RouteCause = "untested"
 )
 

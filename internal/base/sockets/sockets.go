@@ -41,6 +41,9 @@ func (system) Dial(ctx context.Context, from netip.Addr, kind, address string) (
 	if from.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
 	}
+	if kind == "tcp" {
+		return dialTCP(ctx, &dialer, Names, address)
+	}
 	return dialer.DialContext(ctx, kind, address)
 }
 

@@ -55,7 +55,7 @@ type tester struct {
 	key         *sig.Signer
 	source      netip.Addr
 	authorities func() []*x509.Certificate
-	lookUp      func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	lookUp      func(ctx context.Context, host string) ([]netip.Addr, error)
 }
 
 // tryAll tries each transport that the subject lists, at once.
@@ -97,12 +97,17 @@ func (t *tester) resolve(ctx context.Context, s subject, route, host string) out
 	if i := slices.IndexFunc(s.lookups, func(earlier outcome) bool { return o.restsOn(earlier, false) }); i >= 0 {
 		return s.lookups[i]
 	}
-	found, err := t.lookUp(ctx, "ip", host)
-	if err != nil {
+	found, err := t.lookUp(ctx, host)
+	failure, _ := errors.AsType[*net.DNSError](err)
+	switch {
+	case err == nil:
+		o.found, o.holdsUntil = found, time.Now().Add(lookupLife/2+mathrand.N(lookupLife/2))
+	case errors.Is(err, sockets.ErrStillLooking), len(found) > 0 && (failure == nil || !failure.IsNotFound):
+		// Provers have other name servers, so the failure of this coordinator's says nothing against the verifier.
+		o.found, o.Cause, o.Detail = found, api.RouteUntested, fmt.Sprintf("this coordinator cannot look its name up: %v", err)
+	default:
 		o.Cause, o.Detail = api.RouteNoAddress, err.Error()
-		return o
 	}
-	o.found, o.holdsUntil = found, time.Now().Add(lookupLife/2+mathrand.N(lookupLife/2))
 	return o
 }
 

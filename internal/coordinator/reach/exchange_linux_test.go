@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/sig"
@@ -97,7 +98,7 @@ func TestANameIsNotLookedUpForEveryTest(t *testing.T) {
 	v := start(t, time.Now().Add(time.Hour))
 	v.entry.UDP, v.entry.WebSocket = strings.Replace(v.entry.UDP, "127.0.0.1", "v.test", 1), ""
 	var lookups int
-	v.lookUp = func(context.Context, string, string) ([]netip.Addr, error) {
+	v.lookUp = func(context.Context, string) ([]netip.Addr, error) {
 		lookups++
 		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
 	}
@@ -122,6 +123,29 @@ func TestANameIsNotLookedUpForEveryTest(t *testing.T) {
 	require.Equal(t, 3, lookups)
 	tryInDoubt(0)
 	require.Equal(t, 4, lookups, "a failure may mean that the name has moved")
+}
+
+func TestOnlyANameThatDoesNotResolveHasNoAddress(t *testing.T) {
+	v := start(t, time.Now().Add(time.Hour))
+	v.entry.UDP, v.entry.WebSocket = strings.Replace(v.entry.UDP, "127.0.0.1", "v.test", 1), ""
+	earlier := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
+	for name, c := range map[string]struct {
+		found []netip.Addr
+		err   error
+		want  []api.RouteCause
+	}{
+		"the name is gone":          {earlier, &net.DNSError{IsNotFound: true}, []api.RouteCause{api.RouteNoAddress}},
+		"it has never resolved":     {nil, &net.DNSError{IsTimeout: true}, []api.RouteCause{api.RouteNoAddress}},
+		"the name server is slow":   {nil, sockets.ErrStillLooking, []api.RouteCause{api.RouteUntested}},
+		"the name server is silent": {earlier, &net.DNSError{IsTimeout: true}, []api.RouteCause{api.RouteUntested, ""}},
+	} {
+		v.lookUp = func(context.Context, string) ([]netip.Addr, error) { return c.found, c.err }
+		var causes []api.RouteCause
+		for _, o := range v.tryAll(t.Context(), v.subject) {
+			causes = append(causes, o.Cause)
+		}
+		assert.Equal(t, c.want, causes, name)
+	}
 }
 
 // BenchmarkOneTest gives the CPU time of a test of both routes, at the coordinator and the verifier together.

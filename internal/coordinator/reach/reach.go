@@ -11,7 +11,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/roster"
@@ -57,7 +57,7 @@ func New(cfg Config) *Monitor {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	_, key, _ := ed25519.GenerateKey(nil) // never fails
 	return &Monitor{cfg: cfg, peers: enrol.NewCaller(cfg.Identity), prover: tester{
-		key: sig.NewSigner(key), source: cfg.SourceIP, authorities: cfg.Identity.Trusted, lookUp: net.DefaultResolver.LookupNetIP,
+		key: sig.NewSigner(key), source: cfg.SourceIP, authorities: cfg.Identity.Trusted, lookUp: sockets.Names.LookUp,
 	}}
 }
 

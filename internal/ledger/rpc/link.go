@@ -23,8 +23,6 @@ const (
 	patience    = 1500 * time.Millisecond
 	dialTimeout = 2 * time.Second
 	redialPause = 50 * time.Millisecond
-	// A look-up that fails can cost a name server ten queries. So the pause is then a tenth of the time for which they have, up to this.
-	longestNamePause = 2 * time.Second
 	// queueLength is how many frames may wait before those that need no reply are dropped.
 	queueLength = 4096
 )
@@ -73,16 +71,13 @@ func newLink(id *identity.Identity, addr string, heard func(name string, b *Anno
 	l := &Link{id: id, addr: addr, heard: heard, path: path, stop: stop, done: make(chan struct{}), lastErr: errors.New("no answer yet")}
 	go func() {
 		defer close(l.done)
-		for resolvedAt := time.Now(); ctx.Err() == nil; {
+		for ctx.Err() == nil {
 			err := l.connect(ctx)
-			if _, missing := errors.AsType[*net.DNSError](err); !missing {
-				resolvedAt = time.Now()
-			}
 			l.id.Version.HearOf(err)
 			l.mu.Lock()
 			l.lastErr = err
 			l.mu.Unlock()
-			_ = sleep.For(ctx, max(redialPause, min(time.Since(resolvedAt)/10, longestNamePause)))
+			_ = sleep.For(ctx, redialPause)
 		}
 	}()
 	return l
