@@ -46,6 +46,8 @@ type recovery struct {
 	spent uint64
 	// floor is at or past every entry that an earlier run helped to commit.
 	floor entry.Position
+	// settledIn is the view by which those two were found.
+	settledIn entry.View
 }
 
 func (r *recovery) beginRound(nonce uint64, known entry.View) {
@@ -66,10 +68,10 @@ func (r *recovery) hear(name string, m Message) bool {
 	return asked
 }
 
-func (r *recovery) settle(now int, term uint64, floor entry.Position) {
+func (r *recovery) settle(now int, known entry.View, term uint64, floor entry.Position) {
 	r.endRound()
 	r.closed = now
-	r.settled = true
+	r.settled, r.settledIn = true, known
 	r.spent = max(r.spent, term)
 	r.floor = floor
 }
@@ -90,6 +92,8 @@ const (
 	keepAsking roundStep = iota
 	// lostMajority keeps asking too, but more answers will not do: most voters have lost entries that may have been committed.
 	lostMajority
+	// keepWaiting ends a later round with no effect: the floor is still in some log.
+	keepWaiting
 	// withdrawForce takes back the term of a force that came to nothing.
 	withdrawForce
 	// askAfresh drops the answers, and askAgain keeps them as the earlier ones.
@@ -125,10 +129,21 @@ func (r *recovery) judge(s *survey) outcome {
 		return outcome{step: keepAsking}
 	case old || s.entriesLost(term, best):
 		return outcome{step: lostMajority}
+	case !founding && r.stands(s.known, best):
+		return outcome{step: keepWaiting}
 	case r.mustAskAgain(s):
 		return outcome{step: askAgain}
 	}
 	return outcome{step: settleOnAll, term: term, floor: best, led: leader.leader, founding: founding}
+}
+
+// stands reports whether what an earlier round of this run has settled needs no change, given the best log that has answered.
+//
+// A later round is only for a floor that no log has any more, or for a newer view. To settle again would spend and doubt the term of
+// any election that is under way, so none that takes longer than roundTicks would ever end. To end the round with no effect is safe:
+// the invariant has held since the first, and this replica has voted by it, as it would have if no timer had begun this one.
+func (r *recovery) stands(known entry.View, best entry.Position) bool {
+	return r.settled && known.Same(r.settledIn) && !best.Behind(r.floor)
 }
 
 func (a standing) counts() bool { return !a.damaged }

@@ -53,6 +53,9 @@ func (n *Node) closeRound() {
 	r.majorityLost = o.step == lostMajority
 	switch o.step {
 	case keepAsking, lostMajority:
+	case keepWaiting:
+		r.endRound()
+		r.closed = n.ticks
 	case withdrawForce:
 		n.withdrawTo(o.term)
 	case askAfresh, askAgain:
@@ -78,7 +81,7 @@ func (n *Node) settle(term uint64, floor entry.Position) {
 	if n.cfg.skipRecovery {
 		term, floor = 0, entry.Position{}
 	}
-	n.recovery.settle(n.ticks, term, floor)
+	n.recovery.settle(n.ticks, n.known, term, floor)
 	n.raiseTerm(term)
 	n.campaignSoon()
 }

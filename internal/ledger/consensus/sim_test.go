@@ -112,6 +112,8 @@ type sim struct {
 	delivered int
 
 	loss, lateness float64
+	// distance is how many steps every packet takes at least, and slowness is the least of every machine.
+	distance, slowness int
 	// packEvery, if set, is about how many steps a replica takes to trim its log.
 	packEvery int
 	// blocked, if set, holds back packets until it lets them go, or they are lost.
@@ -312,7 +314,7 @@ func (s *sim) sendAll(from *machine, messages []Message) {
 
 func (s *sim) send(from *machine, m Message) {
 	for s.rand.Float64() >= s.loss {
-		p := &packet{from: from.name, sender: from, to: m.To, message: m, due: s.now}
+		p := &packet{from: from.name, sender: from, to: m.To, message: m, due: s.now + s.distance}
 		if s.rand.Float64() < s.lateness {
 			p.due += s.rand.IntN(1 << s.rand.IntN(9))
 		}
@@ -354,7 +356,7 @@ func (s *sim) work(m *machine) {
 		s.sendAll(m, b.Read(m.disk))
 		s.on(m, func(n *Node) { n.Sent(b) })
 	}
-	for len(m.writes) > 0 && !m.frozen && s.now%max(m.slowness, 1) == 0 && s.rand.Float64() >= s.lateness {
+	for len(m.writes) > 0 && !m.frozen && s.now%max(m.slowness, s.slowness, 1) == 0 && s.rand.Float64() >= s.lateness {
 		w := m.writes[0]
 		m.writes = m.writes[1:]
 		if s.write(m, w); w.Install != nil {
