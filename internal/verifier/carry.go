@@ -26,8 +26,6 @@ const (
 	mostDebt = 6 * time.Millisecond
 	// shelfSize is how many of the latest unchecked reports can be sent again: 2 s of one core's, in 23 MB.
 	shelfSize = 1 << 16
-	// mostSends is how often one of them is sent over UDP. It is three times as long as the answer that asks for it.
-	mostSends = 8
 )
 
 // A debt is how far the verifier would be behind, if it had only a part of its cores.
@@ -115,7 +113,6 @@ type shelf struct {
 type shelved struct {
 	wire.Carried
 	outcome outcome
-	sends   uint8
 }
 
 // put returns the number for get.
@@ -134,13 +131,4 @@ func (s *shelf) get(number uint32) *shelved {
 		return nil
 	}
 	return &s.ring[number%shelfSize]
-}
-
-// maySend counts one sending over UDP, unless there have been too many.
-func (kept *shelved) maySend() bool {
-	if kept.sends == mostSends {
-		return false
-	}
-	kept.sends++
-	return true
 }

@@ -130,11 +130,8 @@ func (e *engine) look(due time.Duration) {
 func (e *engine) receive(in []stamp.Datagram, out *outbox) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	due, browsers := never, false
-	if len(in) > 0 {
-		due, browsers = in[0].At, in[0].Stream != 0
-	}
-	e.look(due)
+	browsers := len(in) > 0 && in[0].Stream != 0
+	e.look(e.firstDue(in))
 	if !browsers {
 		e.expire(out)
 	}
@@ -155,6 +152,24 @@ func (e *engine) receive(in []stamp.Datagram, out *outbox) {
 	if browsers {
 		e.keepTicking()
 	}
+}
+
+// firstDue returns since when the verifier has had packets to serve.
+//
+// A datagram can be read from the moment of its stamp. A stream's bytes cannot: their sender can hold them back after they
+// are stamped, in TLS's buffer or behind a missing segment. So those count only in an open exchange, when the clocks are
+// read every tickEvery and no stamp can fake a stall.
+func (e *engine) firstDue(in []stamp.Datagram) time.Duration {
+	for i := range in {
+		d := &in[i]
+		if d.Stream == 0 {
+			return d.At
+		}
+		if _, id, ok := wire.Peek(d.Data); ok && e.exchangeWith(d.Path, id) != nil {
+			return d.At
+		}
+	}
+	return never
 }
 
 func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *outbox) {
@@ -354,7 +369,7 @@ func (e *engine) conclude(out *outbox) bool {
 }
 
 // repeatReport is for an answer that shows that a report was lost. A report is longer than an answer, so it goes only
-// to an address that is known to be real.
+// to an address that is known to be real, and only a few times: a carrier's NAT lets many answer from one address.
 func (e *engine) repeatReport(to peer, id wire.ChallengeID, out *outbox) {
 	for _, a := range e.accounts {
 		spent := a.spent.find(id, e.now)
@@ -362,7 +377,9 @@ func (e *engine) repeatReport(to peer, id wire.ChallengeID, out *outbox) {
 			continue
 		}
 		if o, _ := a.spent.outcomeOf(spent); o != nil && o.reachable && o.addr == to.Remote.Addr().As16() {
-			a.sendReport(to, id, spent, out)
+			if spent.shelved || spent.maySend(to) { // sendReport counts the former
+				a.sendReport(to, id, spent, out)
+			}
 			return
 		}
 	}
@@ -379,7 +396,7 @@ func (a *account) sendReport(to peer, id wire.ChallengeID, spent *spentPass, out
 		if to.Stream == 0 && o.addr != to.Remote.Addr().As16() {
 			return false
 		}
-		if to.Stream == 0 && !kept.maySend() {
+		if !spent.maySend(to) {
 			return false
 		}
 		carried = &kept.Carried

@@ -24,6 +24,22 @@ type spentPass struct {
 	began, until time.Duration
 	number       uint32 // of its outcome
 	shelved      bool
+	sends        uint8 // as maySend counts
+}
+
+// mostSends is how often a report is sent over UDP for a packet that is shorter than it.
+const mostSends = 8
+
+// maySend counts one such sending, unless there have been too many. A stream's address cannot be forged.
+func (p *spentPass) maySend(to peer) bool {
+	if to.Stream != 0 {
+		return true
+	}
+	if p.sends == mostSends {
+		return false
+	}
+	p.sends++
+	return true
 }
 
 func newSpent() spent { return spent{seed: maphash.MakeSeed(), index: map[uint64]uint32{}} }

@@ -7,6 +7,7 @@ It went only to the address that had answered, but whoever sits behind a carrier
 
 **Fix.** It is sent at most 8 times over UDP. A prover that loses all of them does without it.
 
-**Left.** A checked report is repeated to that address without limit, as in 0.7.0. It is longer than an answer by 3 bytes and the verifier's name, or by 12 more with IPv6.
+**The same for a checked report.** Up to 0.8.0 that was repeated to such an address without limit. It is longer than an answer by 3 bytes and the verifier's name, or by 12 more with IPv6.
+The count has moved from the shelf of unchecked reports to the spent pass, and covers both. A hello is longer than a checked report, and gets it as often as it asks.
 
-**Test.** `TestACarriedReportIsNoUseForAFlood`.
+**Tests.** `TestACarriedReportIsNoUseForAFlood` and `TestACheckedReportIsNoUseForAFlood`.
