@@ -313,7 +313,7 @@ func TestTravelGoesByTheDevicesDates(t *testing.T) {
 		"120.5 s ahead":     {fix{0, 0}, fix{0, -121_500 * time.Millisecond}, api.DoubtDeviceStale},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := newRigOn(t, catalogtest.NewAt(version.Floor))
+			r := newRigOn(t, catalogtest.NewAt(version.V3))
 			var claims *api.Claims
 			var token string
 			for _, f := range []fix{c.first, c.second} {

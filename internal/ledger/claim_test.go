@@ -10,7 +10,6 @@ import (
 
 	"regioncheck/internal/base/credit"
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -66,21 +65,6 @@ func testARehearsalFindsTheCapacityAndSavesNothing(t *testing.T) {
 	assert.InDelta(t, 500, grant.Budget, 200)
 	assert.Zero(t, c.Verdicts())
 	assert.EqualValues(t, 1, save(t, c, proposal(c, "-", "")).Seq)
-}
-
-// Release 0.7.0 would misread a claim, and answer dummies without replicating them.
-func TestTheLeaderGrantsNothingUntilAnUpgradeIsFinished(t *testing.T) {
-	simtest.Test(t, testTheLeaderGrantsNothingUntilAnUpgradeIsFinished)
-}
-
-func testTheLeaderGrantsNothingUntilAnUpgradeIsFinished(t *testing.T) {
-	cluster := ledgertest.StartAt(t, 3, version.V3)
-	c := cluster.Client()
-	assert.Zero(t, rush(c, time.Second))
-	_, fresh := c.Grant()
-	assert.False(t, fresh)
-	cluster.Finish()
-	assert.Positive(t, rush(c, time.Second))
 }
 
 func TestARepeatGetsTheFirstVerdictWhole(t *testing.T) {

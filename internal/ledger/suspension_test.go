@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/ledgertest"
 )
 
@@ -33,14 +32,5 @@ func TestAReplicaThatIsStoppedWaitsUntilASilentOneIsSuspended(t *testing.T) {
 		leader.Start()
 		save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
 		require.Equal(t, []string{followers[1].Name}, suspendedIn(t, cluster))
-	})
-}
-
-func TestNoReplicaIsSuspendedUntilTheUpgradeIsFinished(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 3, version.V3)
-		cluster.Followers()[0].Kill()
-		time.Sleep(10 * time.Second)
-		require.Empty(t, suspendedIn(t, cluster))
 	})
 }

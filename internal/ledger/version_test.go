@@ -38,7 +38,7 @@ func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
 	}
 	cluster.AwaitReady()
 	c, operator, tape := cluster.Client(), cluster.NewClient(identity.Ledger), vfs.NewMem()
-	// 0.7.0 reads up to 5, 4 and 7, and refuses anything later.
+	// 0.8.0 reads up to 6, 5 and 8, and refuses anything later.
 	requireFormats := func(state, snapshot byte, manifest string) {
 		outgrow(t, cluster)
 		for _, n := range cluster.Nodes {
@@ -54,7 +54,7 @@ func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(content), `"version":`+manifest)
 	}
-	requireFormats(5, 4, "7")
+	requireFormats(6, 5, "8")
 	require.False(t, raised(t, c))
 
 	open := proposal(c, "north", "ann")
@@ -65,7 +65,7 @@ func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
 	emptied.Wipe()
 	emptied.Start()
 	cluster.AwaitReady()
-	requireFormats(6, 5, "8")
+	requireFormats(7, 6, "9")
 	require.True(t, raised(t, c))
 }
 

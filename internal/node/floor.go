@@ -38,7 +38,7 @@ func (n *node) reachFloor(ctx context.Context) error {
 			return active.CheckFloor()
 		}
 		complain.Do(func() {
-			n.Log.Warn("this node's folder is from before release 0.7.0, so it waits to hear that the cluster is upgraded or stopped", "error", err)
+			n.Log.Warn("this node's folder is from before release 0.8.0, so it waits to hear that the cluster is upgraded or stopped", "error", err)
 		})
 		_ = sleep.For(ctx, floorPause) // The loop ends with ctx.
 	}

@@ -55,7 +55,7 @@ func putBelowFloor(t *testing.T, folder string) {
 	t.Helper()
 	_, state, err := credentials.Load(folder)
 	require.NoError(t, err)
-	state.Version, state.Cluster.Version = version.V2, version.V2
+	state.Version, state.Cluster.Version = version.V3, version.V3
 	require.NoError(t, state.Save(folder))
 }
 
@@ -69,7 +69,7 @@ func (u unfinished) playCoordinator(failures int32) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		assert.NoError(u.t, json.NewEncoder(w).Encode(enrol.News{Cluster: enrol.Cluster{Version: version.V2}}))
+		assert.NoError(u.t, json.NewEncoder(w).Encode(enrol.News{Cluster: enrol.Cluster{Version: version.V3}}))
 	})}
 	go func() { _ = coordinator.Serve(listener) }()
 	u.t.Cleanup(func() { _ = coordinator.Close() })
@@ -114,15 +114,15 @@ func (u unfinished) run(ctx context.Context, name string, most time.Duration) (w
 func TestNoNodeJoinsAClusterWhoseUpgradeIsUnfinished(t *testing.T) {
 	t.Parallel()
 	u := newUnfinished(t)
-	u.playReplica("l1", ":17400", append([]byte{byte(version.V2 + 5)}, make([]byte, 15)...))
+	u.playReplica("l1", ":17400", append([]byte{byte(version.V3 + 5)}, make([]byte, 15)...))
 	u.playCoordinator(0)
 
-	const step = "first install release 0.7.0 on every node, and run `regioncheck upgrade finish`"
+	const step = "first install release 0.8.0 on every node, and run `regioncheck upgrade finish`"
 	for _, name := range []string{"l2", "c1", "v1"} {
 		wrote, err := u.run(t.Context(), name, patience)
 		require.ErrorContains(t, err, step, name)
 		require.False(t, wrote, name)
-		require.Equal(t, version.V2, u.identity(name).Version.Active(), name)
+		require.Equal(t, version.V3, u.identity(name).Version.Active(), name)
 	}
 }
 
@@ -132,7 +132,7 @@ func TestAVerifierThatGotNoAnswerAtItsStartLeavesAnUnfinishedCluster(t *testing.
 	u.playCoordinator(1)
 	_, err := u.run(t.Context(), "v1", patience)
 	require.ErrorContains(t, err, "upgrade finish")
-	require.Equal(t, version.V2, u.identity("v1").Version.Active())
+	require.Equal(t, version.V3, u.identity("v1").Version.Active())
 }
 
 // Its coordinator answers no check-in until it has heard the verifiers.
@@ -157,7 +157,7 @@ func TestAStoppedClusterFromBelowTheFloorStartsWithItsVerifiers(t *testing.T) {
 func TestACommandSendsNothingToAClusterWhoseUpgradeIsUnfinished(t *testing.T) {
 	t.Parallel()
 	u := newUnfinished(t)
-	u.playReplica("l1", ":17400", append([]byte{byte(version.V2 + 5)}, make([]byte, 15)...))
+	u.playReplica("l1", ":17400", append([]byte{byte(version.V3 + 5)}, make([]byte, 15)...))
 	link := rpc.NewLink(u.identity("l2"), u.host+":17400", func(string, *rpc.Announcement) {})
 	defer link.Close()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

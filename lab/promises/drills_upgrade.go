@@ -11,9 +11,9 @@ import (
 
 // A cluster can be upgraded only from the previous release, and its cluster version.
 const (
-	previousRelease = "0.7.0"
-	previousVersion = 3
-	newestVersion   = 4
+	previousRelease = "0.8.0"
+	previousVersion = 4
+	newestVersion   = 5
 )
 
 // installPrevious makes the site one of the previous release.
