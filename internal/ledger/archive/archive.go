@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/semaphore"
 
 	"regioncheck/internal/ledger/pack"
 )
@@ -38,8 +39,11 @@ type bucket struct {
 	versioned atomic.Bool
 	// probed is when the store last showed that it takes conditional puts.
 	probed atomic.Pointer[time.Time]
-	// replaces is set once it has taken a put whose If-Match was true.
+	// replaces is set once it has taken a put whose If-Match was true, and only one of two that overlapped.
 	replaces atomic.Bool
+	// probingOverlap is held to find that out. It guards overlappedAt, which is when the store last took both.
+	probingOverlap *semaphore.Weighted
+	overlappedAt   time.Time
 	// patience bounds a request that moves little data.
 	patience time.Duration
 	// landsWithin is 0 unless the environment states it.
@@ -56,7 +60,7 @@ func New(address string) (pack.Archive, error) {
 	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" || u.User != nil {
 		return nil, errors.New("an archive is named https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, with no key in it")
 	}
-	b := &bucket{patience: requestTimeout}
+	b := &bucket{patience: requestTimeout, probingOverlap: semaphore.NewWeighted(1)}
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
 	if err := s3utils.CheckValidBucketName(b.name); err != nil {
 		return nil, fmt.Errorf("the archive's address must have a bucket after its host: %w", err)
@@ -72,9 +76,14 @@ func New(address string) (pack.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(u.Host, &minio.Options{
 		Creds: key, Secure: u.Scheme == "https", MaxRetries: 3,
-		Region: cmp.Or(os.Getenv("AWS_REGION"), s3utils.GetRegionFromURL(*u), "us-east-1"),
+		Transport: &hedger{next: transport, lately: map[requestKind]time.Duration{}},
+		Region:    cmp.Or(os.Getenv("AWS_REGION"), s3utils.GetRegionFromURL(*u), "us-east-1"),
 	})
 	if err != nil {
 		return nil, err

@@ -114,8 +114,7 @@ func (b *bucket) requireReplacing(ctx context.Context) error {
 			_, err = b.put(ctx, probeName, strings.NewReader(probeContent), int64(len(probeContent)), ifMatch(probe.ETag))
 		}
 		if err == nil {
-			b.replaces.Store(true)
-			return nil
+			return b.requireOneOfTwo(ctx)
 		} else if !unmet(err) {
 			b.probed.Store(nil) // The probe may have to be made again.
 			return fmt.Errorf("try a conditional put: %w", err)
