@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -95,7 +96,9 @@ func testALeaderThatCannotWriteItsListLetsAnotherAnswer(t *testing.T) {
 
 func TestAReplicaThatARestoreLeftOutPassesItsListOn(t *testing.T) {
 	t.Parallel()
-	for name, wipe := range map[string]bool{"with its data": false, "empty": true} {
+	for name, given := range map[string]struct{ wiped, learner bool }{
+		"with its data": {}, "empty": {wiped: true}, "a learner with its data": {learner: true}, "an empty learner": {wiped: true, learner: true},
+	} {
 		simtest.Run(t, name, func(t *testing.T) {
 			cluster, tape := ledgertest.Start(t, 3), vfs.NewMem()
 			c := cluster.Client()
@@ -114,11 +117,15 @@ func TestAReplicaThatARestoreLeftOutPassesItsListOn(t *testing.T) {
 			for _, n := range cluster.Nodes {
 				n.Kill()
 			}
-			if restored.Wipe(); wipe {
+			if restored.Wipe(); given.wiped {
 				returner.Wipe()
 			}
 			require.NoError(t, restored.Credentials.RemoveAll("/"+store.NoteFile))
-			_, err = restore(t, tape, restored)
+			to := backup.Target{FS: restored.Disk, Dir: ledgertest.Dir, Replica: entry.Replica{Name: restored.Name, Addr: restored.Addr}}
+			if given.learner {
+				to.Learners = []entry.Replica{{Name: returner.Name, Addr: returner.Addr, Learner: true}}
+			}
+			_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
 			require.NoError(t, err)
 			restored.Start()
 			require.EqualValues(t, 1, allDays(t, c)["north"])

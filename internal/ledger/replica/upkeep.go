@@ -5,7 +5,6 @@ import (
 
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
-	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/ledger/upkeep"
 )
@@ -34,7 +33,7 @@ func (e *engine) newUpkeep() *upkeep.Service {
 		cfg.BackupKey = func() ([]byte, error) { return e.cfg.BackupKey(e.store.Scan) }
 	}
 	peers := upkeep.Peers{
-		Links: e.peers.all, Leader: e.measured.leader, Heirs: e.measured.heirsOf, RestoredWithout: e.measured.restoredWithout,
+		Links: e.peers.all, Leader: e.measured.leader, Heirs: e.measured.heirsOf, LaterLeader: e.measured.laterLeader,
 		ServedAt: func() time.Time { return *e.servedAt.Load() },
 	}
 	log := upkeep.Log{
@@ -78,14 +77,12 @@ func (e *engine) handOverSeldom() {
 	})
 }
 
-// restoredWithout names the leader of a later history that the named replica is no member of, if one is heard.
-func (m *measurements) restoredWithout(self string, own entry.History) string {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for name, b := range m.announcements {
-		if _, member := b.value.View.Replica(self); b.value.Leader && !member && b.value.View.History.Replaces(own) && time.Since(b.at) < rpc.Silence {
-			return name
+// laterLeader names the leader of a history that replaces the given one, and that history, if such a leader is heard.
+func (m *measurements) laterLeader(own entry.History) (string, entry.History) {
+	for name, b := range m.leaders() {
+		if b.View.History.Replaces(own) {
+			return name, b.View.History
 		}
 	}
-	return ""
+	return "", 0
 }

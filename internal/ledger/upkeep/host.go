@@ -37,8 +37,8 @@ type Peers struct {
 	Leader func(cluster, term uint64) string
 	// Heirs returns the followers in a leader's order.
 	Heirs func(leader string) []string
-	// RestoredWithout names the leader of a later history that the named replica is no member of.
-	RestoredWithout func(self string, own entry.History) string
+	// LaterLeader names the leader of a history that replaces the given one, and gives that history.
+	LaterLeader func(own entry.History) (string, entry.History)
 	// ServedAt is when this replica's snapshot or one of its packs was last fetched.
 	ServedAt func() time.Time
 }

@@ -30,7 +30,7 @@ var errUnread = fmt.Errorf("%w: a list of erasures has yet to be read", rpc.ErrE
 
 // A TombstoneLog is the replica's copy, beside its credentials, of every erasure, revocation and hold. Operators know it as the
 // list of erasures. It only grows, so after a force or a restore it can have records that Raft's log lacks. Those are pending:
-// a leader replays them before it answers a coordinator, and a follower passes them on. So does a replica that a restore has left out.
+// a leader replays them before it answers a coordinator, and a follower passes them on. So does a replica of an earlier history.
 type TombstoneLog struct {
 	*host
 	peers Peers
@@ -117,11 +117,16 @@ func (t *TombstoneLog) Replay() error {
 
 func (t *TombstoneLog) replayLoop() {
 	<-t.lookedInArchive
-	passedOn := false
+	var passedTo entry.History
 	for sleep.For(t.ctx, replayPause) == nil {
 		status := t.ledger.Status()
-		if name := t.peers.RestoredWithout(t.cfg.Identity.Name, status.View.History); name != "" && !passedOn {
-			passedOn = t.passOn(name) == nil
+		// Whether the later history lists this replica says nothing: a restore keeps as a learner one that can never follow it.
+		own := status.View.History
+		if status.Excluded() { // It may have taken that history's view from a peer.
+			own = min(own, t.store.Applied().History)
+		}
+		if name, later := t.peers.LaterLeader(own); later > passedTo && t.passOn(name) == nil {
+			passedTo = later
 		}
 		switch {
 		case t.replayed.Load() || !status.Led || status.Recovering:
@@ -139,7 +144,7 @@ func (t *TombstoneLog) replayLoop() {
 	}
 }
 
-// passOn sends that leader the whole list, since this replica will never have its log to compare with.
+// passOn sends that leader the whole list, since this replica may never have its log to compare with.
 func (t *TombstoneLog) passOn(name string) error {
 	leader := t.peers.Links()[name]
 	if leader == nil {
