@@ -162,6 +162,17 @@ func (c *Client) callOne(ctx context.Context, name string, kind rpc.Kind, payloa
 	}
 }
 
+// StoresNothing reports whether the named spare answers that it has no copy of the ledger.
+func (c *Client) StoresNothing(ctx context.Context, spare string) bool {
+	var m Member
+	reply, err := c.askStatus(ctx, spare, 2*statusTimeout)
+	if err != nil || json.Unmarshal(reply, &m) != nil {
+		return false
+	}
+	// One that has yet to open its data folder says that as its problem.
+	return m.Emptied || m.StandsBy && m.Applied == 0 && m.Problem == ""
+}
+
 // Reaches reports whether the client has a link to the named replica.
 func (c *Client) Reaches(name string) bool { return c.linkTo(name) != nil }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/worker/admin"
@@ -89,6 +91,28 @@ func TestASpareMakesNothingWorse(t *testing.T) {
 		s.awaitMembers(func(voters, _ []string) bool { return slices.Contains(voters, "l3") })
 		require.Less(t, time.Since(returned), 2*time.Second, "it is let back at once")
 		s.awaitOnly("l1", "l2", "l3")
+	})
+}
+
+func TestAnErasureIsNotPurgedUntilASpareThatWasStoodDownIsEmpty(t *testing.T) {
+	t.Parallel()
+	simtest.Run(t, "in fake time", func(t *testing.T) {
+		s := startSpared(t, "s1")
+		s.stop("l3")
+		s.stopAsLearner("s1")
+		s.run("l3")
+		s.awaitOnly("l1", "l2", "l3")
+		var erasure api.Erasure
+		require.NoError(t, json.Unmarshal([]byte(s.must("audit", "erase", "--yes", "--subject", "alice", "--tenant", tenant, "--json")), &erasure))
+		time.Sleep(30 * time.Second)
+		code, stdout, _ := s.command("audit", "erasure", erasure.ID, "--tenant", tenant)
+		require.NotZero(t, code, stdout)
+
+		s.run("s1")
+		s.await("audit", "erasure", erasure.ID, "--tenant", tenant)
+		s.awaitHealth()
+		s.stop("l3")
+		s.awaitOnly("l1", "l2", "s1")
 	})
 }
 

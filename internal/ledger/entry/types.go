@@ -204,6 +204,8 @@ type Member struct {
 	HalfForced bool `json:"half_forced,omitzero"`
 	// StandsBy says that it is a spare which no ledger has called on, and so can only guess at the members.
 	StandsBy bool `json:"stands_by,omitzero"`
+	// Emptied says that it is a spare which was taken out of the ledger again, and has deleted its copy.
+	Emptied bool `json:"emptied,omitzero"`
 	// Packed is the last entry that has left its log.
 	Packed uint64 `json:"packed,omitzero"`
 	// Purging counts the erasures and expiries whose data it may still store.

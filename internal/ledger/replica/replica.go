@@ -98,6 +98,7 @@ type Replica struct {
 	measured measurements
 	twins    twins.Watch
 	forks    forks
+	spare    spareCopy
 	// revoked is what Config.Revoked last returned. It is nil until the data folder has been read.
 	revoked atomic.Pointer[map[string]bool]
 	// opened says that an engine has taken the data folder for this replica's. It belongs to supervise.
@@ -185,7 +186,9 @@ func (r *Replica) supervise() {
 		r.setEngine(nil, err)
 		r.publish(consensus.Status{Recovering: true, View: r.currentStatus().View})
 		pause := reopenPause
+		stoodDown, empties := errors.AsType[stoodDownError](err)
 		switch {
+		case empties:
 		case errors.Is(err, errSuperseded):
 			pause = supersededPause
 			r.cfg.Log.Error(err.Error())
@@ -203,6 +206,9 @@ func (r *Replica) supervise() {
 		if e != nil {
 			e.close()
 			r.earlier = e.node.End(e.progress.noted)
+		}
+		if empties {
+			r.emptyFolder(stoodDown.view)
 		}
 		if r.resume == nil {
 			_ = sleep.For(r.ctx, pause)
@@ -247,6 +253,7 @@ func (r *Replica) hear(name string, b *rpc.Announcement) {
 		return
 	}
 	r.clock.Hear(name, b.Clock)
+	r.noteCalled(b.View)
 	vouched := b.Original && !b.Excluded && b.Cluster == r.currentStatus().Cluster
 	_ = r.use(func(e *engine) {
 		if vouched {
@@ -295,6 +302,7 @@ func (r *Replica) member() entry.Member {
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped
 		m.Packed = e.store.Snapshot().Index
+		m.Emptied = e.emptied()
 		e.upkeep.Report(&m)
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
 		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.repairer.problem(), e.upkeep.Packer.Problem())
@@ -323,7 +331,7 @@ func (r *Replica) member() entry.Member {
 
 // standsBy reports whether this is a spare that no ledger has yet called on.
 func (r *Replica) standsBy() bool {
-	return r.cfg.Spare != nil && r.cfg.Spare() && r.currentStatus().View.Version == 0
+	return r.isSpare() && r.currentStatus().View.Version == 0
 }
 
 // Ready returns nil if the replica has caught up and has a leader, and otherwise why not.

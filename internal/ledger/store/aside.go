@@ -83,13 +83,35 @@ func MoveAside(disk vfs.FS, dir string, history entry.History) (string, error) {
 // DropAside deletes what MoveAside kept of a history. The store must have caught up with that same history, since
 // a later one may have lost entries that only those files have.
 func (s *Store) DropAside(history entry.History) error {
-	names, err := s.opts.FS.List(s.opts.Dir)
+	return dropAside(s.opts.FS, s.opts.Dir, history)
+}
+
+func dropAside(disk vfs.FS, dir string, history entry.History) error {
+	names, err := disk.List(dir)
 	for _, name := range names {
 		if strings.HasPrefix(name, asidePrefix(history)) {
-			err = errors.Join(err, s.opts.FS.RemoveAll(s.path(name)), disklog.SyncDir(s.opts.FS, s.opts.Dir))
+			err = errors.Join(err, disk.RemoveAll(disk.PathJoin(dir, name)), disklog.SyncDir(disk, dir))
 		}
 	}
 	return err
+}
+
+// OnlyOf reports whether the data folder is known to have nothing that was left by another history.
+func (s *Store) OnlyOf(history entry.History) bool {
+	names, err := s.opts.FS.List(s.opts.Dir)
+	ofAnother := func(name string) bool {
+		return strings.HasPrefix(name, damagedPrefix) && !strings.HasPrefix(name, asidePrefix(history))
+	}
+	applied := s.Applied()
+	return err == nil && !slices.ContainsFunc(names, ofAnother) && (applied.Index == 0 || applied.History == history)
+}
+
+// Empty deletes what a data folder that is not open has of a history.
+func Empty(disk vfs.FS, dir string, history entry.History) error {
+	if _, err := MoveAside(disk, dir, history); err != nil {
+		return err
+	}
+	return dropAside(disk, dir, history)
 }
 
 // purgeAside takes removed data out of the damaged files. Until the replica has caught up, the ledger may still

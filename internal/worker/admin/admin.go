@@ -28,6 +28,7 @@ const maxBodyBytes = 64 << 10
 type Replicas interface {
 	Status(ctx context.Context) (ledger.Status, error)
 	Reaches(name string) bool
+	StoresNothing(ctx context.Context, spare string) bool
 	AddMember(ctx context.Context, name, addr string) error
 	RemoveMember(ctx context.Context, name string) error
 	RaiseVersion(ctx context.Context, to version.Cluster) (version.Cluster, error)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
@@ -61,6 +62,19 @@ func KeepReplicas(ctx context.Context, config Config) {
 
 func sparesIn(snapshot *catalog.Snapshot) []*enrol.Node {
 	return slices.DeleteFunc(enrol.WithRole(snapshot, identity.Ledger), func(n *enrol.Node) bool { return !n.Spec.Spare })
+}
+
+// outsidersProblem says what is wrong with an enrolled replica that is no member. Nothing is with a spare that waits.
+func (s *service) outsidersProblem(ctx context.Context, replica api.NodeSpec) string {
+	switch {
+	case !replica.Spare:
+		return "is not in the ledger: run its join again, or 'regioncheck replica replace', or remove it"
+	case !s.Replicas.Reaches(replica.Name):
+		return "is a spare, and does not answer"
+	case !s.Replicas.StoresNothing(ctx, replica.Name):
+		return "is a spare that may have a copy of the ledger, which no erasure reaches: if that lasts, stop it and empty its data folder"
+	}
+	return ""
 }
 
 func (s *spares) step(ctx context.Context) error {

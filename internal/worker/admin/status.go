@@ -97,12 +97,12 @@ func (s *service) look(ctx context.Context) (*view, error) {
 	replicas, err := s.Replicas.Status(ctx)
 	asking.Wait()
 	v.RunningTwice = append(ledger.Twins(replicas), s.Roster.Twins()...)
-	v.Replicas = replicasAt(snapshot, replicas, s.Replicas.Reaches)
+	v.Replicas = s.replicasAt(ctx, snapshot, replicas)
 	return v, err
 }
 
 // replicasAt sets the ledger's members against the nodes that should be.
-func replicasAt(snapshot *catalog.Snapshot, ledgerStatus ledger.Status, reaches func(string) bool) (replicas []api.ReplicaStatus) {
+func (s *service) replicasAt(ctx context.Context, snapshot *catalog.Snapshot, ledgerStatus ledger.Status) (replicas []api.ReplicaStatus) {
 	for _, member := range ledgerStatus.Members {
 		status := condition.Replica(member, ledgerStatus.Leader)
 		if node, known := enrol.Nodes.Get(snapshot, member.Name); !known {
@@ -120,12 +120,10 @@ func replicasAt(snapshot *catalog.Snapshot, ledgerStatus ledger.Status, reaches 
 		}
 	}
 	for _, node := range enrol.WithRole(snapshot, identity.Ledger) {
-		problem := "is not in the ledger: run its join again, or 'regioncheck replica replace', or remove it"
-		if node.Spec.Spare {
-			problem = "is a spare, and does not answer"
+		if slices.ContainsFunc(replicas, func(r api.ReplicaStatus) bool { return r.Name == node.Spec.Name }) {
+			continue
 		}
-		waits := node.Spec.Spare && reaches(node.Spec.Name)
-		if !waits && !slices.ContainsFunc(replicas, func(r api.ReplicaStatus) bool { return r.Name == node.Spec.Name }) {
+		if problem := s.outsidersProblem(ctx, node.Spec); problem != "" {
 			replicas = append(replicas, api.ReplicaStatus{Name: node.Spec.Name, Address: node.Spec.Address, Outside: true, Problem: problem})
 		}
 	}
