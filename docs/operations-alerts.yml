@@ -167,8 +167,8 @@ groups:
           runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#storage
           summary: "{{ $labels.instance }} has a pack that has waited half an hour for the archive, so its disk is filling."
       - alert: RegioncheckBackupLate
-        expr: max(regioncheck_ledger_backup_age_seconds) > 10
-        for: 5m
+        expr: max(max_over_time(regioncheck_ledger_backup_age_seconds[1m])) > 10
+        for: 3m
         labels: {severity: page}
         annotations:
           runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#storage

@@ -20,7 +20,11 @@ import (
 	"regioncheck/internal/ledger/store"
 )
 
-const takeArchivePatience = 30 * time.Second
+const (
+	takeArchivePatience = 30 * time.Second
+	// firstBackupPatience allows for packs that could not be archived while the ledger only read there.
+	firstBackupPatience = 10 * time.Minute
+)
 
 var errArchiveHasMore = &exitError{code: exitNo, message: "nothing was changed. The archive's backup has verdicts or changes that this ledger lacks, and would be deleted. " +
 	"Keep a copy with 'regioncheck backup fetch', and then add --accept-loss. If a clone or a rehearsal made them, add --from-clone too"}
@@ -35,6 +39,7 @@ func (a *app) takeArchiveCommand() *cobra.Command {
 		Long: `Let a restored or forced ledger write to the archive, which it only reads until then. The ledger that had
 it can then no longer write there, and this one's erasures and expiries apply to it for good. So never
 run this in a rehearsal or a clone. It refuses another cluster's archive. Without --yes, it only says who has the archive.
+It succeeds once this ledger's first backup is whole, and exits with 4 if that takes over ten minutes.
 
 If the archive's backup has verdicts or changes that this ledger lacks, it needs --accept-loss, and otherwise exits with 3.
 That backup is then deleted, so keep a copy with 'regioncheck backup fetch'. The erasures, revocations and holds in the
@@ -68,6 +73,9 @@ archive's list are kept. If part of that list cannot be verified, or may be a cl
 		if err := backup.TakeArchive(ctx, replicas, leader, bucket); err != nil {
 			return err
 		} else if err := awaitTakeOver(ctx, replicas); err != nil {
+			return err
+		}
+		if err := awaitFirstBackup(cmd.Context(), replicas, held.Turn); err != nil {
 			return err
 		}
 		return a.say(cmd, map[string]entry.History{"history": history}, "The archive now belongs to this ledger, which comes from %v.\n"+
@@ -178,6 +186,25 @@ func awaitTakeOver(ctx context.Context, replicas statusSource) error {
 		}
 		if err == nil || sleep.For(ctx, askEvery) != nil {
 			return err
+		}
+	}
+}
+
+// awaitFirstBackup returns once the leader has a whole backup under a later turn of the claim than the given one, or keeps none.
+// Until then no recovery has this ledger's verdicts, and a restart of all replicas would put that off for half a minute more.
+func awaitFirstBackup(ctx context.Context, replicas statusSource, turnBefore uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, firstBackupPatience)
+	defer cancel()
+	backedUp := func(m ledger.Member) bool {
+		return m.Leads && !m.BackupUnfinished && (m.BackupTurn == 0 || m.BackupTurn > max(turnBefore, 1))
+	}
+	for {
+		if status, err := replicas.Status(ctx); err == nil && slices.ContainsFunc(status.Members, backedUp) {
+			return nil
+		}
+		if sleep.For(ctx, askEvery) != nil {
+			return &exitError{code: exitRetryLater, message: "the archive now belongs to this ledger, but its first backup is not whole yet. " +
+				"Do not run this again: 'regioncheck status' says what holds the backup up, and fails until it is whole"}
 		}
 	}
 }

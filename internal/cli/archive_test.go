@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
@@ -30,4 +33,28 @@ func TestTheArchiveIsNotTakenForAHistoryThatANewLeaderIsStillApplying(t *testing
 	if got, err := presentLeader(t.Context(), &catchingUp{}); got.History != afterForce || err != nil {
 		t.Errorf("got history %d and %v, want %d", got.History, err, afterForce)
 	}
+}
+
+// A scriptedLeader gives each of its statuses once, and the last for ever.
+type scriptedLeader struct {
+	catchingUp
+	statuses []ledger.Member
+}
+
+func (l *scriptedLeader) Status(context.Context) (ledger.Status, error) {
+	m := l.statuses[0]
+	if len(l.statuses) > 1 {
+		l.statuses = l.statuses[1:]
+	}
+	return ledger.Status{Members: []ledger.Member{m}}, nil
+}
+
+func TestTheArchiveIsTakenOnlyOnceItsNewBackupIsWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unfinished := ledger.Member{Leads: true, BackupTurn: 4, BackupUnfinished: true}
+		leader := &scriptedLeader{statuses: []ledger.Member{{}, {Leads: true, BackupTurn: 3}, {Leads: true, BackupUnfinished: true}, unfinished}}
+		require.ErrorContains(t, awaitFirstBackup(t.Context(), leader, 3), "not whole yet")
+		leader.statuses = []ledger.Member{unfinished, {Leads: true, BackupTurn: 4}}
+		require.NoError(t, awaitFirstBackup(t.Context(), leader, 3))
+	})
 }

@@ -13,10 +13,18 @@ own last pack. So once the log had been packed during one wait, as an erasure ha
 
 **Cost.** One more listing for each leader that ships early.
 
-**Left.** The first report also had a bucket that failed half of the time, and a new leader every 5 s. That was not run again. A leader that packs entries which it could not ship still leaves a gap until its next base.
-
 **Test.** `TestTheBackupKeepsUpThroughRestartsInARow`, which lacked every verdict after the second restart.
 
-**Why what is left is outside the fault model.** A verdict is saved by a majority of the replicas, and the backup has no part in that. A late backup loses one only if most replicas lose their disks too.
-No erasure or revocation is answered before the bucket has its list. No rule could bound the lag while the bucket fails, short of stopping every check, and `RegioncheckBackupLate` reports it.
-To hold packing back until the log is shipped would close the gap sooner, but an erasure would then stay on the disks for as long as the bucket is down. That was not built.
+## Beside a bucket that drops requests
+
+**Found by** an independent tester (a model), on real processes. With an eighth of the requests unanswered, the backup fell 45 s behind, and 369 s with erasures. The alert did not fire for the first, and `status` passed for up to 90 s.
+
+**Cause.** Each such request cost 13 s, and replicas packed entries that had not been shipped. The alert needed five unbroken minutes, and the age falls to 0 with each round that succeeds.
+
+**Fix.** [Requests are hedged, and packing waits for the backup](../backup-under-faults.md). `status` fails once the backup is 10 s behind. The alert takes the highest age of each minute, and fires after three.
+
+**Cost.** A request's body of up to 16 MiB is copied in memory. While the bucket is down, erased data leaves the disks 20 s later.
+
+**Left.** After the backup has stood still for 20 s, packing goes on, and the backup catches up only with its next base.
+
+**Tests.** `TestEveryRequestIsAnsweredThoughAnEighthOfAllHang`, `TestAnErasureBesideAFailingBucketLeavesNoGapInTheBackup`, `TestABackupThatHasStoppedKeepsNoErasedDataOnTheDisks` and `TestTheStatusSaysThatTheBackupIsLateThoughNoRequestFails`.

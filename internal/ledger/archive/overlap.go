@@ -31,7 +31,7 @@ const (
 	overlapTimeout, refusedFor = 15 * time.Second, time.Minute
 )
 
-var errJudgesEarly = errors.New("the store judges If-Match only as a put begins, as SeaweedFS did before 4.17, " +
+var errJudgesEarly = errors.New("the store judges a put's condition only as that begins, as SeaweedFS did before 4.17, " +
 	"so a slow upload could bring erased data back: upgrade it, or move the archive to another store")
 
 // requireOneOfTwo sets b.replaces once the store has taken only one of two puts that overlap and have the same If-Match.

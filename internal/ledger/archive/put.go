@@ -22,6 +22,8 @@ const (
 	// probeName is a small object on which conditions are tried. It is never deleted, so it also shows whether listings work.
 	probeName    = "conditions"
 	probeContent = "regioncheck tests conditional puts on this object.\n"
+	// noTag is no object's.
+	noTag = "00000000000000000000000000000000"
 	// probeEvery is how long a store that has passed is trusted. A gateway may be put before it at any time.
 	probeEvery = 10 * time.Minute
 	// replacingTries allows for the other replicas, whose own probes may each come first once.
@@ -86,7 +88,7 @@ func (b *bucket) requireConditions(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, b.patience)
 	defer cancel()
-	for i, condition := range []minio.PutObjectOptions{ifAbsent(), ifAbsent(), ifMatch(strings.Repeat("0", 32))} {
+	for i, condition := range []minio.PutObjectOptions{ifAbsent(), ifAbsent(), ifMatch(noTag)} {
 		mayCreate := i == 0
 		switch _, err := b.put(ctx, probeName, strings.NewReader(probeContent), int64(len(probeContent)), condition); {
 		case unmet(err), err == nil && mayCreate:
@@ -121,6 +123,15 @@ func (b *bucket) requireReplacing(ctx context.Context) error {
 		}
 	}
 	return errIrreplaceable
+}
+
+// CheckWritable is for pack.CheckWritable. A store judges a put's key before its condition, so one that is refused only for that will do.
+func (b *bucket) CheckWritable(ctx context.Context) error {
+	_, err := b.put(ctx, probeName, strings.NewReader(probeContent), int64(len(probeContent)), ifMatch(noTag))
+	if unmet(err) || missing(err) {
+		return nil
+	}
+	return err
 }
 
 func ifAbsent() (options minio.PutObjectOptions) {

@@ -220,6 +220,8 @@ type Member struct {
 	PartlyListed PartialPurge `json:"partly_listed,omitzero"`
 	// BackupUnfinished says that it leads, and knows of no whole backup under the present keys.
 	BackupUnfinished bool `json:"backup_unfinished,omitzero"`
+	// BackupTurn is the turn of the archive's claim under which it is writing a backup, or 0.
+	BackupTurn uint64 `json:"backup_turn,omitzero"`
 	// ArchiveProblem says why its archive does not work. It saves verdicts all the same.
 	ArchiveProblem string `json:"archive_problem,omitzero"`
 	// Lag is how many log entries it is behind the most advanced replica.

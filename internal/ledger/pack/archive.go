@@ -36,6 +36,15 @@ func LandsWithin(a Archive) time.Duration {
 	return 15 * time.Minute
 }
 
+// CheckWritable fails if the archive would refuse this process's puts. It changes nothing, and so is safe in a ledger that has no claim.
+// An archive can tell with a method of this name.
+func CheckWritable(ctx context.Context, a Archive) error {
+	if checker, ok := a.(interface{ CheckWritable(context.Context) error }); ok {
+		return checker.CheckWritable(ctx)
+	}
+	return nil
+}
+
 // A Version is one of an object. Its methods are as an Archive's.
 type Version interface {
 	Open(ctx context.Context) (content io.ReaderAt, size int64, err error)

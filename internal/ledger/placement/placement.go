@@ -1,4 +1,4 @@
-// Package placement works out which replica would save verdicts soonest, and when
+// Package placement works out which replica can do a leader's jobs and would save verdicts soonest, and when
 // that is worth a change of leader. It touches no socket or clock.
 package placement
 
@@ -39,6 +39,8 @@ type Replica struct {
 	RoundTrips RoundTrips
 	// Apply is how long it takes to apply a verdict, or 0 if the load is too light to tell.
 	Apply time.Duration
+	// Unable has what it could not do if it led.
+	Unable Duties
 }
 
 // A Coordinator is a client of the ledger.
@@ -70,17 +72,19 @@ type Candidate struct {
 	Sync time.Duration
 	// Election is what the disks would add to the pause of a hand-over to it.
 	Election time.Duration
+	Unable   Duties
 }
 
 func (c Candidate) String() string { return "{" + c.Name + " " + c.Cost.String() + "}" }
 
-// Rank returns the replicas that could lead, the best first.
+// Rank returns the replicas that could lead, the best first: by what they can do, and then by their cost.
 func (n Network) Rank() (ranked []Candidate) {
 	leader := n.Replicas[n.Leader]
 	rescue := n.Starved(leader) && n.Queue >= starvedQueue
 	for name, r := range n.Replicas {
 		if commit, ok := n.Commit(r); ok && r.Fit {
 			c := Candidate{Name: name, Cost: commit + n.reach(name), Sync: r.Sync, Election: electionWrites * max(r.Sync, n.QuorumSync())}
+			c.Unable = r.Unable
 			if name == n.Preferred {
 				c.Cost -= preference
 			}
@@ -95,7 +99,9 @@ func (n Network) Rank() (ranked []Candidate) {
 			ranked = append(ranked, c)
 		}
 	}
-	slices.SortFunc(ranked, func(a, b Candidate) int { return cmp.Or(cmp.Compare(a.Cost, b.Cost), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(ranked, func(a, b Candidate) int {
+		return cmp.Or(cmp.Compare(a.Unable, b.Unable), cmp.Compare(a.Cost, b.Cost), cmp.Compare(a.Name, b.Name))
+	})
 	return ranked
 }
 

@@ -37,8 +37,8 @@ func TestRank(t *testing.T) {
 	}{
 		"no fault":         {func(*Network) {}, "e1", 21 * ms},
 		"load in the west": {func(n *Network) { n.Coordinators[1].Weight = 1e9 }, "w1", 46 * ms},
-		"a slow disk":      {func(n *Network) { n.Replicas["e1"] = Replica{true, 300 * ms, n.Replicas["e1"].RoundTrips, 0} }, "e2", 21 * ms},
-		"catching up":      {func(n *Network) { n.Replicas["e1"] = Replica{false, ms, n.Replicas["e1"].RoundTrips, 0} }, "e2", 21 * ms},
+		"a slow disk":      {func(n *Network) { n.Replicas["e1"] = Replica{true, 300 * ms, n.Replicas["e1"].RoundTrips, 0, 0} }, "e2", 21 * ms},
+		"catching up":      {func(n *Network) { n.Replicas["e1"] = Replica{false, ms, n.Replicas["e1"].RoundTrips, 0, 0} }, "e2", 21 * ms},
 		"cut off":          {func(n *Network) { delete(n.Coordinators[0].RoundTrips, "e1") }, "e2", 21 * ms},
 		"preferred":        {func(n *Network) { n.Preferred = "w1" }, "w1", (62+46)*ms - preference},
 		"a zone lost": {func(n *Network) {

@@ -26,7 +26,6 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	}
 	if txn.AwaitsList() { // or a restore could undo an erasure or a revocation that had been answered
 		if err := e.upkeep.Tombstones.Record(); err != nil {
-			e.handOverSeldom()
 			return nil, fmt.Errorf("%w: note the erasures: %w", rpc.ErrElsewhere, err)
 		}
 	}

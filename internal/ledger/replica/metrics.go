@@ -98,7 +98,7 @@ func newMetrics(r *Replica) *metrics {
 		first: saves.WithLabelValues("first"), repeated: saves.WithLabelValues("repeated"), expired: saves.WithLabelValues("expired"),
 		elections: counter("elections_won_total", "Times that this replica became the leader."),
 		epochs:    counter("epochs_started_total", "Epochs that this replica started. Each expires every open challenge."),
-		moves:     counter("lead_moves_total", "Times that this replica handed the lead to a quicker or a preferred one."),
+		moves:     counter("lead_moves_total", "Times that this replica handed the lead to a quicker or a preferred one, or for a job that it could not do."),
 		failures:  counter("disk_failures_total", "Times that the data folder stopped working."),
 		damaged:   counter("damaged_entries_total", "Tries at repairing an entry of the log that failed its checksum."),
 		syncs:     seconds("sync_seconds", "Time to write and sync entries."),

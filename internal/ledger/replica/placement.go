@@ -100,7 +100,7 @@ func (e *engine) place() {
 	e.credits.overflowing.Store(e.peers.overflowing(e.status.View))
 	name, voters := e.cfg.Identity.Name, e.status.View.Voters()
 	own := placement.Replica{
-		Fit:  !e.status.Recovering && e.rollback.settling.over() && !e.full() && e.repairer.problem() == "",
+		Fit: !e.status.Recovering && e.rollback.settling.over() && !e.full(), Unable: e.unable(),
 		Sync: e.syncs.usual(), Apply: e.applying.each(time.Now()), RoundTrips: placement.RoundTrips{},
 	}
 	var longest time.Duration
@@ -156,6 +156,9 @@ func (e *engine) place() {
 	e.node.SetWriteTime(network.QuorumSync())
 	if e.status.Led {
 		e.mover.Follow(now, e.status.Term)
+	}
+	if e.seekRelief(now, own.Unable, ranked) {
+		return
 	}
 	if heir, move := e.mover.Heir(now, name, ranked); move && e.node.HandOverTo(heir) {
 		if e.metrics.moves.Inc(); network.Starved(own) {

@@ -13,7 +13,7 @@ import (
 
 func (e *engine) asLedger() upkeep.Ledger {
 	return upkeep.Ledger{
-		Status: e.currentStatus, Linearize: e.linearize, Propose: e.propose, HandOver: e.handOverSeldom,
+		Status: e.currentStatus, Linearize: e.linearize, Propose: e.propose,
 		CheckSpace: func() error {
 			if e.full() {
 				return errFull
@@ -33,7 +33,7 @@ func (e *engine) newUpkeep() *upkeep.Service {
 		cfg.BackupKey = func() ([]byte, error) { return e.cfg.BackupKey(e.store.Scan) }
 	}
 	peers := upkeep.Peers{
-		Links: e.peers.all, Leader: e.measured.leader, Heirs: e.measured.heirsOf, LaterLeader: e.measured.laterLeader,
+		Links: e.peers.all, Leader: e.measured.leader, Heirs: e.measured.heirsOf, LaterLeader: e.measured.laterLeader, LeadersWord: e.leadersWord,
 		ServedAt: func() time.Time { return *e.servedAt.Load() },
 	}
 	log := upkeep.Log{
@@ -64,18 +64,6 @@ func awaitArchive(e *engine, c *call, _ []byte) ([]byte, error) {
 }
 
 func dropArchive(e *engine, _ *call, _ []byte) ([]byte, error) { return nil, e.upkeep.DropArchive() }
-
-// yieldEvery keeps replicas that all fail to write their lists from passing the lead round and round.
-const yieldEvery = 10 * time.Second
-
-// handOverSeldom hands the lead to another replica, which may be able to write its tombstone log or reach the archive.
-func (e *engine) handOverSeldom() {
-	e.post(func() {
-		if time.Since(e.yieldedAt) > yieldEvery && e.node.HandOver() {
-			e.yieldedAt = time.Now()
-		}
-	})
-}
 
 // laterLeader names the leader of a history that replaces the given one, and that history, if such a leader is heard.
 func (m *measurements) laterLeader(own entry.History) (string, entry.History) {

@@ -35,6 +35,8 @@ type Announcement struct {
 	Full bool
 	// Run is drawn at random each time that it opens its data folder. It is 0 before cluster version 4, which could not read it or Measured.Apply.
 	Run uint64
+	// FirstUnshipped is the first entry that the backup lacks, if this is a leader that knows. It and Measured.Unable are 0 before cluster version 5.
+	FirstUnshipped uint64
 }
 
 // Encode returns the announcement's payload.
@@ -50,6 +52,9 @@ func (b Announcement) Encode() []byte {
 	}
 	if b.Run != 0 {
 		payload = codec.AppendUvarints(payload, b.Run, uint64(b.Measured.Apply))
+		if b.FirstUnshipped != 0 || b.Measured.Unable != 0 {
+			payload = codec.AppendUvarints(payload, b.FirstUnshipped, uint64(b.Measured.Unable))
+		}
 	}
 	return payload
 }
@@ -68,6 +73,9 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 	b.Full = r.Len() > 0 && r.Bool()
 	if r.Len() > 0 {
 		b.Run, b.Measured.Apply = r.Uvarint(), time.Duration(r.Uvarint())
+	}
+	if r.Len() > 0 {
+		b.FirstUnshipped, b.Measured.Unable = r.Uvarint(), placement.Duties(r.Uvarint())
 	}
 	return b, r.Close()
 }

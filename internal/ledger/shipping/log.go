@@ -30,7 +30,7 @@ const idle = math.MaxUint64
 // ShipLog puts the applied entries that the series lacks in the archive. Any that were packed first come with the next base.
 func (w *Writer) ShipLog(ctx context.Context) error {
 	applied := w.leader.Store.Applied().Index
-	_, shipped := w.objects().of(w.series, kindPiece).chain(w.leader.Store.Snapshot().Index)
+	shipped := w.Shipped()
 	if shipped >= applied {
 		return nil
 	}
@@ -40,6 +40,12 @@ func (w *Writer) ShipLog(ctx context.Context) error {
 	w.shippingAfter.Store(shipped)
 	defer w.shippingAfter.Store(idle)
 	return w.ship(ctx, shipped, applied)
+}
+
+// Shipped returns the entry up to which the series has all those that are not packed.
+func (w *Writer) Shipped() uint64 {
+	_, shipped := w.objects().of(w.series, kindPiece).chain(w.leader.Store.Snapshot().Index)
+	return shipped
 }
 
 // ship puts the entries after one index and up to another. Pieces that shared a slow link would all run out of time

@@ -144,6 +144,9 @@ func (w *Writer) checkSeries(ctx context.Context) error {
 // Reach returns the last entry that a recovery would have, or 0.
 func (w *Writer) Reach() uint64 { return w.objects().reach(w.series) }
 
+// Turn returns that of the claim which the series is under.
+func (w *Writer) Turn() uint64 { return w.series.turn }
+
 // Purged returns the revision up to which removed data has been seen to be in no version of any series.
 func (w *Writer) Purged() uint64 { return w.purged.Load() }
 

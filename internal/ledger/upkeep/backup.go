@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,14 +21,12 @@ const (
 	shipEvery = 2 * time.Second
 	// A round comes sooner once shipAt verdicts wait, since a large one takes several cores from saves at once.
 	shipAt, shipPause = 3000, 200 * time.Millisecond
-	// earlyPiecesWithin is how soon after its comparison with the backup an epoch should have shipped its first round.
-	earlyPiecesWithin = 2 * shipEvery
-	// backupLateAfter is when its age is a problem, though no request fails. A ledger that has started afresh waits half as long for its claim.
-	backupLateAfter = 90 * time.Second
+	// backupLateAfter is when its age fails the status, though no request does. The alert has the same figure.
+	backupLateAfter = 10 * time.Second
 	// The ledger records that its backup is behind once that is older than behindAfter, until it is no older than caughtUpAt.
 	behindAfter, caughtUpAt = 6 * time.Second, 3 * time.Second
 	// unknownAge is the least that is reported of a backup whose age is not known. The alert takes that for late.
-	unknownAge = 11 * time.Second
+	unknownAge = backupLateAfter + time.Second
 )
 
 // A Backup is the leader's continuous backup in the archive. One shipping.Writer serves one term, and ends with it.
@@ -44,17 +43,30 @@ type Backup struct {
 	// asOf is the time up to which the backup was last seen to be whole, or at which the replica last followed.
 	// It is not the ledger's time, which steps at an epoch. Whoever measures the age sets it.
 	asOf atomic.Pointer[time.Time]
+	// unshipped is what FirstUnshipped returns. Only run's goroutine sets it.
+	unshipped atomic.Uint64
+	// awaited says that the packing of removed data waits for the next round, which then comes sooner.
+	awaited atomic.Bool
 }
 
 func (b *Backup) run() {
 	b.chores.repeat(shipChore, func() error {
 		status := b.ledger.Status()
-		if !status.Leader || !b.ships() {
-			return nil
+		var err error
+		if status.Leader && b.ships() {
+			err = b.shipDuring(status.Term)
 		}
-		return b.shipDuring(status.Term)
+		if err != nil && strings.Contains(err.Error(), store.TakeOver) { // The backup that follows a take-over begins with a new base.
+			b.unshipped.Store(noEntry)
+		} else {
+			b.unshipped.Store(0)
+		}
+		return err
 	})
 }
+
+// FirstUnshipped returns the first entry of the log that the backup has yet to get. It is 0 unless this is a leader that knows.
+func (b *Backup) FirstUnshipped() uint64 { return b.unshipped.Load() }
 
 // shipDuring keeps the backup until the term or its series ends.
 func (b *Backup) shipDuring(term uint64) error {
@@ -83,6 +95,7 @@ func (b *Backup) shipDuring(term uint64) error {
 	}
 	b.writer.Store(writer)
 	defer b.writer.Store(nil)
+	b.unshipped.Store(writer.Shipped() + 1)
 	repeat := func(name string, every time.Duration, work func(context.Context) error) {
 		defer end()
 		c := b.chores.begin(name)
@@ -102,13 +115,18 @@ func (b *Backup) shipDuring(term uint64) error {
 	var due time.Time
 	var shipped uint64
 	repeat(shipChore, shipPause, func(ctx context.Context) error {
-		for time.Now().Before(due) && b.store.Applied().Verdicts < shipped+shipAt && sleep.For(ctx, shipPause) == nil {
+		for time.Now().Before(due) && b.store.Applied().Verdicts < shipped+shipAt && !b.awaited.Swap(false) && sleep.For(ctx, shipPause) == nil {
 			continue
 		}
-		due = time.Now().Add(shipEvery)
-		shipped = b.store.Applied().Verdicts
+		began, verdicts := time.Now(), b.store.Applied().Verdicts
 		defer b.Age() // while the log still has the entry that tells
-		return writer.ShipLog(ctx)
+		err := writer.ShipLog(ctx)
+		b.unshipped.Store(writer.Shipped() + 1)
+		if err == nil {
+			due = began.Add(shipEvery)
+			shipped = verdicts
+		}
+		return err
 	})
 	return nil
 }
@@ -169,6 +187,14 @@ func (b *Backup) Age() time.Duration {
 	return age
 }
 
+// late is Age for the status. A new leader does not know the age at first, and that counts only once it has lasted.
+func (b *Backup) late() (age time.Duration, late bool) {
+	if b.ledger.Status().Leader && b.ships() {
+		age, _ = b.measure()
+	}
+	return age, age > backupLateAfter
+}
+
 // measure is for the leader. If the archive has not been listed, or the oldest entry that it lacks is packed, the age is not
 // known. It is then counted from when this leader, or an earlier one, last knew it.
 func (b *Backup) measure() (age time.Duration, known bool) {
@@ -212,6 +238,13 @@ func (b *Backup) recordAgeLoop() {
 func (b *Backup) unfinished() bool {
 	writer := b.writer.Load()
 	return b.ships() && (writer == nil || !writer.Whole())
+}
+
+func (b *Backup) turn() uint64 {
+	if writer := b.writer.Load(); writer != nil {
+		return writer.Turn()
+	}
+	return 0
 }
 
 // Kept reports whether this replica answers for a backup whenever it leads.

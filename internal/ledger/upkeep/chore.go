@@ -130,6 +130,9 @@ func (c *chore) done(err error) time.Duration {
 		c.reported = err.Error()
 		c.all.log.Error("cannot "+c.name+"; trying again", "error", err)
 	}
+	if c.name == shipChore && time.Since(c.failingSince) < backupLateAfter { // Each pause adds to what a recovery would lose.
+		return behindPause
+	}
 	return failurePause
 }
 

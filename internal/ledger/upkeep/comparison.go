@@ -121,9 +121,6 @@ func (c *Comparison) run() {
 		if err := c.compare(); err != nil { // The archive's other chores report its failures.
 			c.cfg.Log.Debug("the backup has not vouched for the log", "error", err)
 			pause = behindPause
-			if c.holdsUpServing() { // Another replica may reach the archive.
-				c.ledger.HandOver()
-			}
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 )
@@ -24,8 +25,6 @@ type Ledger struct {
 	Linearize func() error
 	// Propose returns the outcome of a command once it is applied.
 	Propose func(entry.Kind, []byte) (store.Outcome, error)
-	// HandOver transfers leadership to a replica that may be able to do what this one cannot, unless it has just tried.
-	HandOver func()
 	// CheckSpace fails while the disk is full.
 	CheckSpace func() error
 }
@@ -39,8 +38,16 @@ type Peers struct {
 	Heirs func(leader string) []string
 	// LaterLeader names the leader of a history that replaces the given one, and gives that history.
 	LaterLeader func(own entry.History) (string, entry.History)
+	// LeadersWord is the zero value unless another replica is heard to lead this one.
+	LeadersWord func() LeadersWord
 	// ServedAt is when this replica's snapshot or one of its packs was last fetched.
 	ServedAt func() time.Time
+}
+
+// LeadersWord is a part of the leader's announcement.
+type LeadersWord struct {
+	FirstUnshipped uint64
+	Unable         placement.Duties
 }
 
 // Log is what some jobs ask of Raft's log.

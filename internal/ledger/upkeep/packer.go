@@ -15,23 +15,22 @@ import (
 const ServingPause = 2 * time.Second
 
 // A Packer moves verdicts out of the log into packs, and fetches the snapshots that the leader offers. Its failures cost only disk.
-// It packs no entry that Raft may still read.
+// It packs no entry that Raft may still read, or that the backup is about to get.
 type Packer struct {
 	*host
 	peers      Peers
 	log        Log
 	scrubber   *Scrubber
 	comparison *Comparison
+	backup     *Backup
 	// changing is held to change the store's snapshot or its packs. The scrubber and the purger share it.
 	changing longLock
 	offers   chan *consensus.Offer
 	busy     atomic.Int32 // 1 during a pack, and the tidying after it
 
 	// The rest belongs to run's goroutine.
-	peak peak
-	// comparedAt is when awaitsEarlyPieces first saw that the epoch had passed its comparison with the backup.
-	epoch      uint64
-	comparedAt time.Time
+	peak     peak
+	shipping shippingWait
 }
 
 // A longLock is a mutex that may be held across a call to a peer. Waiting for a sync.Mutex would stop a test's fake time.
@@ -92,6 +91,7 @@ func (p *Packer) pack() (err error) {
 func (p *Packer) packOne() (packed bool, err error) {
 	p.changing.Lock()
 	defer p.changing.Unlock()
+	kept := p.firstKept()
 	if err := p.store.Tidy(p.ctx); err != nil || p.full() || time.Since(p.peers.ServedAt()) < ServingPause {
 		return false, err
 	}
@@ -99,9 +99,17 @@ func (p *Packer) packOne() (packed bool, err error) {
 		return false, nil
 	}
 	upTo, err := p.log.Packable()
-	if err != nil || p.store.Backlog(1) < 1 && p.awaitsEarlyPieces() {
+	if err != nil {
 		return false, err
 	}
+	heldBack := kept < upTo
+	if heldBack && p.store.AwaitsTime(p.store.Applied().TimeMs) {
+		p.backup.awaited.Store(true)
+	}
+	if heldBack && kept == p.shipping.triedAt { // To look for a cut means reading the index up to there.
+		return false, nil
+	}
+	upTo = min(upTo, kept)
 	p.busy.Store(1)
 	packed, err = p.store.Pack(pack.WithEffort(p.ctx, p.effort), upTo)
 	if damaged, ok := errors.AsType[store.DamagedError](err); ok {
@@ -110,24 +118,13 @@ func (p *Packer) packOne() (packed bool, err error) {
 	if errors.Is(err, store.ErrDamagedRows) {
 		return false, p.replaceRows(err, upTo)
 	}
+	if heldBack && !packed && err == nil {
+		p.shipping.triedAt = kept
+	}
 	if packed {
 		p.cfg.Log.Debug("packed old entries", "up_to", p.store.Snapshot().Index)
 	}
 	return packed, err
-}
-
-// awaitsEarlyPieces reports whether the epoch has yet to have the time to ship its first entries. A removal from before a restart
-// would have them packed at once, which leaves a gap until a base may be put, 30 s later. A follower waits too, since it may come to lead.
-func (p *Packer) awaitsEarlyPieces() bool {
-	applied := p.store.Applied()
-	if !p.comparesWithBackup() {
-		return false
-	}
-	if !p.comparison.compared() || p.epoch != applied.Epoch {
-		p.epoch = applied.Epoch
-		p.comparedAt = time.Now()
-	}
-	return time.Since(p.comparedAt) < earlyPiecesWithin
 }
 
 // getPast repairs an entry, or takes the pack that a peer has made of it.

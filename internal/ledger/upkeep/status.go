@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
 )
 
 // lateAfter is how long a pack may wait for the archive before that is a problem.
@@ -15,8 +16,14 @@ const lateAfter = time.Hour
 func (s *Service) Report(m *entry.Member) {
 	m.ArchiveProblem = s.archiveProblem()
 	m.BackupUnfinished = m.Leads && s.Backup.unfinished()
+	m.BackupTurn = s.Backup.turn()
 	m.Purged, m.PartlyPurged, m.Purging = s.Purges.Progress(m.Leads)
 	m.UnlistedFrom, m.PartlyListed = s.lastLister.unlistedFrom()
+}
+
+// Unable returns which of a leader's jobs in this package the replica could not do. It never waits.
+func (s *Service) Unable(leads bool) placement.Duties {
+	return s.Tombstones.unable() | s.selfCheck.unable(leads)
 }
 
 // archiveProblem says why the archive does not work, if there is one, or else why purges do not.
@@ -32,6 +39,9 @@ func (s *Service) archiveProblem() string {
 		return ""
 	}
 	problems := s.chores.ofArchive()
+	if problem := s.selfCheck.problem(); problem != "" && len(problems) == 0 {
+		problems = append(problems, problem)
+	}
 	if s.TombstoneCopy.unread() {
 		problems = append(problems, "it serves nobody until it has read the archive's erasures and revocations, or is started without --archive")
 	}
@@ -48,8 +58,8 @@ func (s *Service) archiveProblem() string {
 	if wait := s.store.Snapshots.ArchiveWait(); wait > lateAfter && len(problems) == 0 {
 		problems = append(problems, fmt.Sprintf("a pack has waited %v for the archive, which takes packs more slowly than they are made", wait.Round(time.Minute)))
 	}
-	if age := s.Backup.Age(); age > backupLateAfter {
-		problems = append(problems, fmt.Sprintf("the backup in the archive is %v behind", age.Round(time.Minute)))
+	if age, late := s.Backup.late(); late {
+		problems = append(problems, fmt.Sprintf("the backup in the archive is %v behind", age.Round(time.Second)))
 	}
 	return strings.Join(problems, "; ")
 }

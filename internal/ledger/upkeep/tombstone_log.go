@@ -14,6 +14,7 @@ import (
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 )
@@ -43,6 +44,8 @@ type TombstoneLog struct {
 	file store.NoteKeeper
 	// replayed says that nothing is pending. It becomes true only under mu, and false whenever a record is added from elsewhere.
 	replayed atomic.Bool
+	// readable says that the last look for pending records could read all that it needed.
+	readable atomic.Bool
 	// replaying is held to make it true.
 	replaying *semaphore.Weighted
 }
@@ -55,6 +58,17 @@ func (t *TombstoneLog) Recheck() { t.replayed.Store(false) }
 
 // Problem is empty unless the last try at writing the file failed.
 func (t *TombstoneLog) Problem() string { return t.chores.failure(noteChore) }
+
+// unable never waits.
+func (t *TombstoneLog) unable() (duties placement.Duties) {
+	if t.Problem() != "" {
+		duties |= placement.KeepList
+	}
+	if !t.replayed.Load() && !t.readable.Load() {
+		duties |= placement.Serve
+	}
+	return duties
+}
 
 // read returns every record, and none only if there is no file. Record reports a failure, and mends damage.
 func (t *TombstoneLog) read() (*store.Note, error) {
@@ -71,6 +85,7 @@ func (t *TombstoneLog) read() (*store.Note, error) {
 func (t *TombstoneLog) pending() (founding uint64, missing entry.List, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	defer func() { t.readable.Store(!errors.Is(err, errUnread)) }()
 	if t.archiveUnread() {
 		return 0, missing, errUnread
 	}
@@ -99,7 +114,6 @@ func (t *TombstoneLog) Replay() error {
 		}
 		_, missing, err := t.pending()
 		if errors.Is(err, errUnread) {
-			t.ledger.HandOver()
 			return err
 		} else if err != nil {
 			return t.log.Failed(err)

@@ -59,6 +59,7 @@ type Service struct {
 	uploader   *uploader
 	indexer    *indexer
 	lastLister *lastLister
+	selfCheck  *selfCheck
 }
 
 // New returns the jobs for an open store. They end with ctx.
@@ -80,8 +81,10 @@ func New(ctx context.Context, cfg Config, s *store.Store, c *clock.Clock, ledger
 	return &Service{
 		host: h, Scrubber: scrubber, Purges: purges, Backup: backup, Comparison: comparison, Tombstones: tombstones, TombstoneCopy: tombstoneCopy,
 		Packer: &Packer{
-			host: h, peers: peers, log: log, scrubber: scrubber, comparison: comparison, changing: changing, offers: make(chan *consensus.Offer, 1),
+			host: h, peers: peers, log: log, scrubber: scrubber, comparison: comparison, backup: backup, changing: changing,
+			offers: make(chan *consensus.Offer, 1),
 		},
+		selfCheck:  &selfCheck{host: h, fence: purger.Fence, peers: peers, backup: backup, comparison: comparison},
 		fencer:     &fencer{host: h, fence: purger.Fence, backup: backup},
 		uploader:   &uploader{host: h, purger: purger, peers: peers, scrubber: scrubber},
 		indexer:    &indexer{host: h, purger: purger, scrubber: scrubber},
@@ -98,6 +101,7 @@ func (s *Service) Start(running *sync.WaitGroup) {
 	running.Go(s.Tombstones.recordLoop)
 	running.Go(s.Tombstones.replayLoop)
 	running.Go(s.TombstoneCopy.run)
+	running.Go(s.selfCheck.run)
 	if s.cfg.Archive == nil {
 		return
 	}

@@ -1,0 +1,34 @@
+# Keeping the backup on time beside a bucket that drops requests
+
+**The problem.** With an eighth of the bucket's requests left unanswered, the backup was 11 s behind at the median and 45 s at most. With an erasure every 30 s it reached 369 s. A tester measured that on real processes.
+There were two causes. A round is four requests in a row, and each that hung cost 10 s and then a pause of 3 s. And an erasure has the log packed within seconds, shipped or not. That leaves a gap which only a new base closes, and a base needs dozens of requests in a row.
+
+## Requests that hang
+
+| Option | Why, or why not |
+|---|---|
+| Shorter timeouts | A store that takes 3 s for every request would never be used at all |
+| Hedge reads, and give small pieces a short first try | The tester's trial: 7 s at most. But at 18,000 verdicts a second no piece is small, and one of 4 MB that hangs costs 26 s. Deletes and other puts still hung for a minute |
+| **Hedge every request in the transport** | Chosen. One place, and every chore and command gains |
+
+A request that has stood still for 0.5 s is sent again beside the first, up to seven times. The delay does not double: by arithmetic four losses in a row come twice an hour, and would then cost 7.5 s in place of 2 s.
+Two things keep that from harming a slow store or link. Sending any part of a body counts as movement. And the delay is at least twice what that kind of request has lately taken, a timeout included.
+
+A first version also waited for the start of the answer's body. That hid the error for a store which ignores ranges and then stalls, and was taken out. So an answer that stalls after its headers still costs a timeout.
+
+## Packing before shipping
+
+| Option | Why, or why not |
+|---|---|
+| Hold back the leader's packing | The trial's. A follower that has packed further then leaves the gap as soon as it leads |
+| Record the backup's end in the ledger | An entry every 2 s, which itself has to be shipped |
+| **Announce it** | Chosen. It needs cluster version 5. Until then a follower waits 4 s after an epoch's comparison, as before |
+
+The wait ends when the backup has stood still for 20 s, or the log is eight windows long. The trial had ten minutes, and the first version here had one. Both keep erased data on the disks for that long whenever the bucket is down, and an existing test rightly failed.
+After a longer outage the gap is there until the next base, which hedging makes quick.
+
+Waiting for the next round made each purge up to 2 s later, and a burst of erasures was then purged in fewer steps. So a packer that waits with removed data asks for the round at once.
+
+## Results
+
+RESULTS
