@@ -191,7 +191,7 @@ func (r *race) try() {
 // send calls hangUp after an error, and otherwise when the answer's body is closed.
 func (r *race) send(request *http.Request, hangUp func()) answer {
 	began := time.Now()
-	response, err := r.next.RoundTrip(request)
+	response, err := r.next.RoundTrip(request) //nolint:bodyclose // the race's caller closes it, or discard does
 	if err != nil {
 		hangUp()
 		return answer{err: err, took: time.Since(began)}
