@@ -31,4 +31,9 @@ Waiting for the next round made each purge up to 2 s later, and a burst of erasu
 
 ## Results
 
-RESULTS
+The tester's script, on a crowded machine, with an eighth of the requests unanswered. The figures before are the tester's.
+
+| | Median lag before | Worst before | Median now | Worst now |
+|---|---|---|---|---|
+| No erasures | 11 s | 45 s | 1 s | 3 s |
+| An erasure every 30 s | | 369 s | 1 s | 3 s |
