@@ -16,7 +16,7 @@ import (
 	"regioncheck/internal/protocol/redaction"
 )
 
-// Verdict is one verdict whose evidence has a valid report from a doubted verifier.
+// Verdict is one verdict whose evidence has a valid report from a doubted verifier, or one with bad answers.
 type Verdict struct {
 	Tenant    string      `json:"tenant"`
 	Seq       uint64      `json:"seq"`
@@ -78,6 +78,10 @@ func (s *Search) Run(ctx context.Context, found func(Verdict) error) error {
 	}
 }
 
+// weighed are the labels of the reports that may have had a part in a verdict. One that was too slow to count has still narrowed
+// the possible area. Before api.ItemisedRule, one with bad answers has voided all others that carried theirs.
+var weighed = []api.Discard{"", api.DiscardTooSlow, api.DiscardBadAnswers}
+
 func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verdict) error) error {
 	if redaction.Is(stored.Body) {
 		return nil // It no longer says which verifiers it rested on.
@@ -88,8 +92,7 @@ func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verd
 	}
 	terms, rested := &rec.Challenge, false
 	for i, pick := range terms.Picks {
-		// A report that was too slow to count has still narrowed the possible area.
-		rested = rested || s.Doubted[pick.Listing.String()] && slices.Contains([]api.Discard{"", api.DiscardTooSlow}, rec.Measurements[i].Discard)
+		rested = rested || s.Doubted[pick.Listing.String()] && slices.Contains(weighed, rec.Measurements[i].Discard)
 	}
 	if !rested {
 		return nil
