@@ -36,6 +36,9 @@ func (f *Finding) Why() string {
 			parts = append(parts, f.sentenceOf(doubt))
 		}
 	}
+	if f.Doubts == nil && f.Outcome == Confirmed && f.Doubt == DoubtNoDevice { // Before ItemisedRule, that hid the cause.
+		parts = append(parts, doubtSentences[DoubtZonesUnproven])
+	}
 	if f.Outcome == Rejected || f.MaxKmOutside == nil { // Its reason is then a cause too.
 		parts = append(parts, f.Reason.Sentence())
 	}

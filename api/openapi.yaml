@@ -2357,8 +2357,8 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by. That is now 6 if a report carries its answers, or else
-            5 if it has travel or a device, and otherwise 3. It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by. That is now 7 if it has travel, a decision with zones or a report with bad_answers,
+            or else 6 if a report carries its answers, or else 5 if it has a device, and otherwise 3. It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:
@@ -2519,10 +2519,15 @@ components:
       properties:
         from:
           description: >-
-            That verdict, if its place is about as narrow as its own from, or is CONFIRMED and earlier timing allows it (see timed_in).
-            Otherwise this is that verdict's from. In the feed, a key that is held to regions gets no place, and a km of 0.
+            That verdict or one before it. From rule 7 on, it is the one from which the journey takes the greatest speed.
+            In the feed, a key that is held to regions gets no place, no others, and a km of 0.
           $ref: '#/components/schemas/Origin'
-        km: {type: number, description: The least distance between the two.}
+        others:
+          description: The rest of the earlier verdicts that were compared, from rule 7 on. Each rules out some place that no other does.
+          type: array
+          maxItems: 11
+          items: {$ref: '#/components/schemas/Origin'}
+        km: {type: number, description: The least distance between from and this verdict.}
         seconds: {type: integer, format: int64, description: The most time that can have passed.}
         impossible: {type: boolean, description: 'It takes more than 1,200 km/h.'}
         clears_at: {type: integer, format: int64, description: 'From when, in Unix seconds, a check that found the same places would not be impossible. It needs rule 5.'}
@@ -4007,8 +4012,8 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by. That is now 6 if a report carries its answers, or else
-            5 if it has travel or a device, and otherwise 3. It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by. That is now 7 if it has travel, a decision with zones or a report with bad_answers,
+            or else 6 if a report carries its answers, or else 5 if it has a device, and otherwise 3. It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:

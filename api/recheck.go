@@ -67,10 +67,12 @@ type Origin struct {
 
 // Travel compares a verdict with the one that its ask gave as Previous.
 type Travel struct {
-	// From is that verdict if its place says as much as its own From did: it is about as narrow, or is CONFIRMED and earlier
-	// timing allows it. Otherwise it is that verdict's From, so that neither trying again nor many small steps clear a doubt.
+	// From is that verdict or one before it, so that neither trying again nor many small steps clear a doubt. Since ItemisedRule
+	// it is the one from which the journey takes the greatest speed.
 	From Origin `json:"from"`
-	// Km is the least distance between the two, and Seconds the most time that can have passed.
+	// Others are the rest of those that were compared. Each rules out some place that no other does. They need ItemisedRule.
+	Others []Origin `json:"others,omitempty"`
+	// Km is the least distance from From, and Seconds the most time that can have passed.
 	Km      float64 `json:"km"`
 	Seconds int64   `json:"seconds"`
 	// Impossible says that it takes more than TravelKmh.
@@ -78,6 +80,12 @@ type Travel struct {
 	// ClearsAt is from when, in Unix seconds, a check that found the same places would not be Impossible. It needs DiscsRule.
 	ClearsAt int64 `json:"clears_at,omitzero"`
 }
+
+// MaxOrigins is the most that a Travel has, with its From.
+const MaxOrigins = 12
+
+// Origins returns From and Others.
+func (t *Travel) Origins() []Origin { return append([]Origin{t.From}, t.Others...) }
 
 // NeverFresh is the "exp" of a verdict that a reader would wrongly take if it knew nothing of zones, of travel, or of
 // a device's flags and age. Such a reader finds it stale. A gate that knows them goes by LifeSeconds.

@@ -50,7 +50,7 @@ const (
 	DiscardNotCalled Discard = "not_called"
 	// DiscardLate had not yet answered the roll call when the others gave CONFIRMED.
 	DiscardLate Discard = "late"
-	// DiscardBadAnswers carried its answers for the judge to check, and some answer that the check's reports carried was not valid.
+	// DiscardBadAnswers carried its answers for the judge to check, and one was not valid. Before ItemisedRule that one may be another report's.
 	DiscardBadAnswers Discard = "bad_answers"
 )
 
@@ -79,6 +79,11 @@ const DiscsRule = 5
 // CarriedRule is DiscsRule, but a report may carry its two answers in place of its verifier's word, and gives a disc if the
 // judge finds them valid. From cluster version 4 on, it is the Rule of each verdict that has such a report.
 const CarriedRule = 6
+
+// ItemisedRule is CarriedRule, but takes one by one what that takes together: each earlier place of the subject, each report's
+// carried answers, and each doubt that could stop a CONFIRMED. From cluster version 5 on, it is the Rule of each verdict that has
+// Travel, a Decision in a region with zones, or a report with DiscardBadAnswers.
+const ItemisedRule = 7
 
 // Finding is what a verdict says. It stands both in the answer and, signed, in its token.
 type Finding struct {

@@ -246,7 +246,9 @@ class Gate:
             return "neither", against
         doubt = stated_doubt(claims) or device_doubt(claims, device)
         if not clear_of_zones(claims, want):
-            return "neither", doubt or "zones_unproven"
+            # No other doubt stops a CONFIRMED here, but earlier rules signed the first all the same.
+            only_zones = is_confirmed and claims.get("rule", 1) >= 7
+            return "neither", "zones_unproven" if only_zones or not doubt else doubt
         if is_confirmed:
             return "confirmed", doubt
         return "neither" if doubt else "near", doubt

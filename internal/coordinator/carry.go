@@ -42,7 +42,7 @@ func (s *shortage) lasts(now time.Time, limited func() bool) bool {
 }
 
 // mayCarry reports whether a new challenge's passes allow carried answers. A watched server's never do, since its single
-// reports are evidence, and one bad answer costs all that are carried.
+// reports are evidence, and a bad answer may be the verifier's or the server's.
 func (c *Coordinator) mayCarry(terms *challenge.Terms) bool {
 	return !isServer(terms.Context) && record.MayCarry(terms) && record.CarryFeature.On(c.Catalog.Snapshot().Version())
 }
@@ -62,6 +62,9 @@ func (c *Coordinator) acceptCarried(ctx context.Context, rec *record.Record) err
 		on := record.CarryFeature.On(snapshot.Version())
 		if on {
 			rec.UseCarriedFormat()
+		}
+		if challenge.ItemisedFeature.On(snapshot.Version()) {
+			rec.JudgeAnswersApart()
 		}
 		return on
 	})

@@ -217,7 +217,7 @@ func TestZonesAreSignedBesideTheOutcome(t *testing.T) {
 		ask.Device.AccuracyKm, ask.Device.Flags = 0.02, []api.DeviceFlag{api.FlagMocked}
 		expect(ask, fibre, api.ZonesUnknown, api.DecisionNeither, api.DoubtDeviceFlagged)
 		ask.Device = nil
-		expect(ask, fibre, api.ZonesUnknown, api.DecisionNeither, api.DoubtNoDevice)
+		expect(ask, fibre, api.ZonesUnknown, api.DecisionNeither, api.DoubtZonesUnproven)
 		assert.Equal(t, "Stadium", expect(r.askFrom(recordtest.Stadium), home, api.ZonesInside, api.DecisionNeither, api.DoubtInZone).Zones.Name)
 	})
 }

@@ -194,7 +194,7 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	if err != nil {
 		return nil, err
 	}
-	if terms.Extras, err = c.extrasOf(a, terms.KeyForm); err != nil {
+	if err := c.addExtras(&terms, a); err != nil {
 		return nil, err
 	}
 	var choices []choice

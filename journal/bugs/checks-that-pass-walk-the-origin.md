@@ -1,15 +1,14 @@
-# A faked device could move by 10 km with each check
+# Checking again cleared impossible travel
 
-**Found by** a reviewer (a model), by reading.
+**Found by** a reviewer (a model) by reading, and in each of three releases by a tester (a model). The last was the tester of verdicts and their figures.
 
-**How it showed.** Steps within the slack for time, or within a poor stated accuracy, never added up to `impossible_travel`.
+**How it showed.** A subject that was refused for 300 km of travel was `confirmed` there within 2.5 s. It took a walk of CONFIRMED checks 9 km apart, or one CONFIRMED whose
+position was stale, vague or missing. Before that, any check that passed could move a faked device by 10 km. A faked device could always average 2,400 km/h.
 
-**Cause.** A check that passed always became the origin.
+**Cause.** A challenge held one origin, so each verdict had to choose which place to forget. Every rule for that choice let some kind of check replace a place that it did not imply.
 
-**Fix.** It does so only if its place says about as much as the origin does. [The options](../rechecks-and-travel.md#checks-that-pass) are in the design's notes.
+**Fix.** Rule 7 forgets a place only once another implies it, and keeps up to 12. [The design](../travel-from-every-place.md) has the options.
 
-**Cost.** A faked device can still average twice the limit.
+**Cost.** A subject with two keys that are proven far apart is now refused with both, where the earlier key went on passing. Each further origin adds about 110 bytes to a record.
 
-**Test.** `TestChecksThatPassCannotWalkTheOriginAway` and `TestAnHonestTravellerIsNeverDoubted`.
-
-What is left shows in `TestKnownAFakedDeviceCanAverageNearlyTwiceTheLimit`.
+**Tests.** `TestNoChainOfChecksPassesASubjectFasterThanTheLimit`, `TestASubjectWhoKeepsToTheLimitIsNeverDoubted`, `TestNoConfirmedCheckClearsTravel` and `TestAFakedDeviceCannotAverageMoreThanTheLimit`.

@@ -16,6 +16,7 @@ const (
 	statusUnchecked = 6
 	answerSize      = nonceSize + ed25519.SignatureSize
 	carriedRule     = 6
+	itemisedRule    = 7
 	// mostImpatient is the most probes that a verifier makes unasked, without patience.
 	mostImpatient = 16
 
@@ -93,7 +94,7 @@ func (r report) timesTheKey(c *check, e exchange) bool {
 
 // judgeCarried requires that carried reports are used only by their own rule, and discarded exactly if an answer is bad.
 func (f *findings) judgeCarried(c *check, s *saved) {
-	used, discarded, bad := false, false, false
+	var used, discarded, bad, misjudged bool
 	for _, m := range s.evidence.Measurements {
 		r, ok := parseReport(m.Report)
 		i := slices.IndexFunc(c.Exchanges, func(e exchange) bool { return e.Verifier == m.Verifier })
@@ -101,13 +102,18 @@ func (f *findings) judgeCarried(c *check, s *saved) {
 		if !ok || i < 0 || r.status != statusUnchecked || !f.signed(c, m) {
 			continue
 		}
-		used, bad = used || m.used(), bad || !r.carried.holds(c, c.Exchanges[i])
+		holds := r.carried.holds(c, c.Exchanges[i])
+		used, bad = used || m.used(), bad || !holds
+		misjudged = misjudged || m.used() && !holds || m.Reason == badAnswers && holds
 		if r.carried.leaves() > 1 {
 			f.seen[sharedSignature]++
 		}
 	}
-	if used && (bad || s.Rule < carriedRule) || discarded && !bad {
-		f.breaks("1 carried answers count only if all are valid", "%s, by rule %d: used %v, discarded %v, with a bad answer %v", s.Challenge, s.Rule, used, discarded, bad)
+	if s.Rule < itemisedRule { // One bad answer then costs every carried report.
+		misjudged = used && (bad || s.Rule < carriedRule)
+	}
+	if misjudged || discarded && !bad {
+		f.breaks("1 carried answers count only if they are valid", "%s, by rule %d: used %v, discarded %v, with a bad answer %v", s.Challenge, s.Rule, used, discarded, bad)
 	}
 	if used && s.Outcome == confirmed {
 		f.seen[carriedConfirmed]++

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-const carriedAnswers = "1 carried answers count only if all are valid"
+const carriedAnswers = "1 carried answers count only if they are valid"
 
 // confirmCarried has one verifier carry the answers, which spoil may change before they are signed.
 func (f *fake) confirmCarried(rule int, spoil func(answers []byte)) {
@@ -30,6 +30,7 @@ func (f *fake) confirmCarried(rule int, spoil func(answers []byte)) {
 var carriedPlants = []violation{
 	{carriedAnswers, func(f *fake) { f.confirmCarried(carriedRule, func(k []byte) { k[answerSize+40]++ }) }},
 	{carriedAnswers, func(f *fake) { f.confirmCarried(carriedRule, func(k []byte) { copy(k, k[answerSize:]) }) }},
+	{carriedAnswers, func(f *fake) { f.confirmCarried(itemisedRule, func(k []byte) { k[answerSize+40]++ }) }},
 	{carriedAnswers, func(f *fake) { f.confirmCarried(carriedRule-1, func([]byte) {}) }},
 	{carriedAnswers, func(f *fake) {
 		f.confirmCarried(carriedRule, func([]byte) {})

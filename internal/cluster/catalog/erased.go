@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -42,11 +43,11 @@ func (s *Snapshot) RecentlyErased(tenant, subject string, nowMs int64) (erased E
 	return erased
 }
 
-// Covers reports whether an origin, which may be nil, has the place of a check from before an erasure.
-func (e Erased) Covers(origin *api.Origin) bool {
+// Covers reports whether any origin has the place of a check from before an erasure.
+func (e Erased) Covers(origins ...api.Origin) bool {
 	covered := func(challenge string) bool {
 		id, err := wire.ParseChallengeID(challenge)
 		return err == nil && id.IssuedMs() <= e.AskedByMs
 	}
-	return origin != nil && e.AskedByMs != 0 && (covered(origin.Challenge) || covered(origin.TimedIn))
+	return e.AskedByMs != 0 && slices.ContainsFunc(origins, func(origin api.Origin) bool { return covered(origin.Challenge) || covered(origin.TimedIn) })
 }

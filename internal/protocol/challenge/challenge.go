@@ -65,6 +65,16 @@ type Terms struct {
 	// VerifiersDown says that verifiers which were down put CONFIRMED out of reach. An inconclusive verdict then names that cause.
 	VerifiersDown bool
 	Extras
+	// OtherOrigins stand beside Origin, and need Itemised. They are stored with Extras, which must stay comparable.
+	OtherOrigins []api.Origin
+}
+
+// Origins returns Origin, if there is one, and OtherOrigins.
+func (t *Terms) Origins() []api.Origin {
+	if t.Origin == nil {
+		return nil
+	}
+	return append([]api.Origin{*t.Origin}, t.OtherOrigins...)
 }
 
 // Key returns the subject's key.

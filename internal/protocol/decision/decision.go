@@ -93,10 +93,13 @@ func Of(f *api.Finding, limits Limits, device *api.StatedDevice) (api.Decision, 
 	if against := ConfirmedDoubt(f, device, limits.ConfirmedDespite...); against != "" {
 		return api.DecisionNeither, against
 	}
-	if slices.Contains(doubts, api.DoubtZonesUnproven) {
-		return api.DecisionNeither, first
+	switch {
+	case !slices.Contains(doubts, api.DoubtZonesUnproven):
+		return api.DecisionConfirmed, first
+	case f.Rule >= api.ItemisedRule:
+		return api.DecisionNeither, api.DoubtZonesUnproven
 	}
-	return api.DecisionConfirmed, first
+	return api.DecisionNeither, first // It may be one that stops no CONFIRMED.
 }
 
 // Doubts returns all that hold, in their order. The device may be nil. One that is only the result of another is left

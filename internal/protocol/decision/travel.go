@@ -11,18 +11,12 @@ import (
 
 const secondsPerHour = 3600
 
-// OriginOf returns what a challenge that is issued at that time, in Unix seconds, keeps of the previous verdict. It is nil
-// if no place is ruled out.
+// OriginOf is OriginsOf for a cluster below version 5, whose challenges have room for only one. It is nil if no place is ruled out.
 //
 // A verdict hands on its own origin, unless its place says as much. Otherwise a cheater could clear the doubt by checking
 // twice, or collect at each check the slack that TravelOf allows for time and for a poor accuracy.
 func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
-	from := api.Origin{Challenge: previous.Challenge, IssuedAt: previous.IssuedAt, Within: previous.Within}
-	// This goes by the facts, since a verdict names only the first of its doubts.
-	if d := previous.Device; d != nil && !isStale(d) && !isContradicted(&previous.Finding, d) {
-		from.Device = circleOf(d)
-		from.DeviceAgeSeconds = d.AgeSeconds
-	}
+	from := ownOrigin(previous)
 	if earlier := previous.Travel; earlier != nil {
 		scale := scaleAfterPass
 		if earlier.Impossible || previous.Decision == api.DecisionNeither {
@@ -40,10 +34,26 @@ func OriginOf(previous *api.Claims, issuedAt int64) *api.Origin {
 			from = withoutFalseDevice(earlier.From)
 		}
 	}
-	if from.Within == nil && from.Device == nil || reachKm(secondsBetween(place{issuedAt: from.IssuedAt}, place{issuedAt: issuedAt})) >= geo.HalfTurnKm {
+	if rulesNothingOut(from, issuedAt) {
 		return nil
 	}
 	return new(withinEarth(from))
+}
+
+// ownOrigin returns where a verdict itself put its subject.
+func ownOrigin(v *api.Claims) api.Origin {
+	from := api.Origin{Challenge: v.Challenge, IssuedAt: v.IssuedAt, Within: v.Within}
+	// This goes by the facts, since a verdict names only the first of its doubts.
+	if d := v.Device; d != nil && !isStale(d) && !isContradicted(&v.Finding, d) {
+		from.Device = circleOf(d)
+		from.DeviceAgeSeconds = d.AgeSeconds
+	}
+	return from
+}
+
+// rulesNothingOut reports whether a subject could be anywhere in a check that is issued at that time.
+func rulesNothingOut(from api.Origin, issuedAt int64) bool {
+	return from.Within == nil && from.Device == nil || reachKm(secondsBetween(place{issuedAt: from.IssuedAt}, place{issuedAt: issuedAt})) >= geo.HalfTurnKm
 }
 
 // withinEarth gives a device that could be anywhere the radius of api.MaxAccuracyKm, which says the same. Release 0.8.0 took

@@ -36,15 +36,22 @@ func proves(at int64, p api.Point) step {
 func doubtsOf(steps ...step) (doubts []api.Doubt) {
 	var previous *api.Claims
 	for _, s := range steps {
-		if previous != nil {
-			s.Travel = decision.TravelOf(decision.OriginOf(previous, s.at), &s.Finding, s.at)
-		}
-		s.Decision, s.Doubt = decision.Of(&s.Finding, decision.Limits{NearKm: 5000}, s.Device)
-		previous = &api.Claims{Finding: s.Finding, IssuedAt: s.at}
-		previous.Challenge = "a check"
-		doubts = append(doubts, s.Doubt)
+		previous = s.after(previous)
+		doubts = append(doubts, previous.Doubt)
 	}
 	return doubts
+}
+
+// after returns the step's verdict by its own rule. The previous one may be nil.
+func (s step) after(previous *api.Claims) *api.Claims {
+	if previous != nil && s.Rule >= api.ItemisedRule {
+		s.Travel = decision.TravelFromEach(decision.OriginsOf(previous, s.at), &s.Finding, s.at)
+	} else if previous != nil {
+		s.Travel = decision.TravelOf(decision.OriginOf(previous, s.at), &s.Finding, s.at)
+	}
+	s.Decision, s.Doubt = decision.Of(&s.Finding, decision.Limits{NearKm: 5000}, s.Device)
+	s.Challenge = "a check"
+	return &api.Claims{Finding: s.Finding, IssuedAt: s.at}
 }
 
 const flight = 5 * 3600

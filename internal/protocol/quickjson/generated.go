@@ -1083,6 +1083,17 @@ func (w *writer) writeTravel(v *api.Travel) {
 	began := len(w.b)
 	w.raw(`,"from":`)
 	w.writeOrigin(&v.From)
+	if len(v.Others) > 0 {
+		w.raw(`,"others":`)
+		{
+			began := len(w.b)
+			for i := range v.Others {
+				w.raw(`,`)
+				w.writeOrigin(&v.Others[i])
+			}
+			w.end(began, `[]`)
+		}
+	}
 	w.raw(`,"km":`)
 	w.number(v.Km)
 	w.raw(`,"seconds":`)
@@ -1431,17 +1442,26 @@ func (r *reader) readTravel(v *api.Travel) {
 		case "from":
 			r.once(&given, 1<<0)
 			r.readOrigin(&v.From)
-		case "km":
+		case "others":
 			r.once(&given, 1<<1)
+			items := make([]api.Origin, 0, api.MaxVerifiers)
+			for more := r.begin(`[]`); more; more = r.more(`[]`) {
+				var item api.Origin
+				r.readOrigin(&item)
+				items = append(items, item)
+			}
+			v.Others = append([]api.Origin{}, items...)
+		case "km":
+			r.once(&given, 1<<2)
 			v.Km = r.number()
 		case "seconds":
-			r.once(&given, 1<<2)
+			r.once(&given, 1<<3)
 			v.Seconds = r.whole(64)
 		case "impossible":
-			r.once(&given, 1<<3)
+			r.once(&given, 1<<4)
 			v.Impossible = r.flag()
 		case "clears_at":
-			r.once(&given, 1<<4)
+			r.once(&given, 1<<5)
 			v.ClearsAt = r.whole(64)
 		default:
 			r.require(false)
@@ -2043,6 +2063,7 @@ var (
 	}(api.Target{}) // If this fails, run: go generate ./internal/protocol/quickjson
 	_ = struct {
 		From       api.Origin
+		Others     []api.Origin
 		Km         float64
 		Seconds    int64
 		Impossible bool

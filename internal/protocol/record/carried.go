@@ -1,6 +1,9 @@
 package record
 
 import (
+	"slices"
+
+	"regioncheck/api"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
@@ -19,6 +22,13 @@ func MayCarry(terms *challenge.Terms) bool {
 // format, a report that carries them is one with a bad signature.
 func (rec *Record) UseCarriedFormat() { rec.carries = rec.Tag != 0 && MayCarry(&rec.Challenge.Terms) }
 
+// JudgeAnswersApart follows UseCarriedFormat, and has a bad answer cost only its own report. It needs challenge.ItemisedFeature.
+func (rec *Record) JudgeAnswersApart() { rec.answersApart = rec.carries }
+
+func (rec *Record) hasBadAnswers() bool {
+	return slices.ContainsFunc(rec.Measurements, func(w Measurement) bool { return w.Discard == api.DiscardBadAnswers })
+}
+
 // Unchecked counts the reports that claim to carry their answers.
 func (rec *Record) Unchecked() (count int) {
 	for i := range rec.Measurements {
@@ -29,9 +39,8 @@ func (rec *Record) Unchecked() (count int) {
 	return count
 }
 
-// addAnswers queues the answers in a case's signed reports. One that is not valid costs all the reports that carry any, which
-// a prover could have withheld anyway. So it is never searched for.
-func (s *scratch) addAnswers(terms *challenge.Challenge, p *part) {
+// addAnswers queues the answers that the signed reports of some picks carry.
+func (s *scratch) addAnswers(terms *challenge.Challenge, p *part, of picks) {
 	if p.claims.answered == 0 {
 		return
 	}
@@ -42,7 +51,7 @@ func (s *scratch) addAnswers(terms *challenge.Challenge, p *part) {
 	}
 	for i := range p.reports {
 		report := &p.reports[i]
-		if !p.signed[i] || report.Status != wire.Unchecked {
+		if p.places[i]&of == 0 {
 			continue
 		}
 		for _, answer := range &report.Carried.Answers {
@@ -50,4 +59,24 @@ func (s *scratch) addAnswers(terms *challenge.Challenge, p *part) {
 			s.answers.Add(subject, s.message, answer.Signature)
 		}
 	}
+}
+
+// soundAnswers is for a case in which some carried answer is not valid, and returns the picks whose answers may count all the
+// same. Before api.ItemisedRule there are none, so one lying verifier could void the others' reports. A prover gains nothing by
+// spoiling some, since it could have withheld those reports.
+func (s *scratch) soundAnswers(rec *Record, p *part) (sound picks) {
+	if !rec.answersApart && !rec.Challenge.Itemised {
+		return 0
+	}
+	for _, place := range p.places {
+		if place&p.claims.answered == 0 {
+			continue
+		}
+		s.answers.Reset()
+		s.addAnswers(&rec.Challenge, p, place)
+		if s.answers.CheckGroups([]int{s.answers.Len()})[0] {
+			sound |= place
+		}
+	}
+	return sound
 }

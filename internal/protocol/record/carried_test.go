@@ -69,6 +69,32 @@ func TestOneBadAnswerCostsItsOwnChecksCarriedReportsAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestALiarsBadAnswerCostsOnlyItsOwnReportByTheSeventhRule(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	for _, p256 := range []bool{false, true} {
+		holder := recordtest.NewHolder(t, p256)
+		spoil := func(r *wire.Report) { r.Carried.Answers[1].Signature[40]++ }
+		lied := colorado.Carried(recordtest.Denver, holder, nil, nil, nil, nil, nil, spoil)
+		honest := colorado.Carried(recordtest.Denver, holder, nil, nil)
+		relay := colorado.Carried(recordtest.Denver, holder, spoil, spoil, spoil, spoil, spoil, spoil)
+		for _, c := range []record.Case{lied, honest, relay} {
+			c.Record.JudgeAnswersApart()
+		}
+		record.Decide(lied, honest, relay)
+		assert.Equal(t, slices.Repeat([]api.Discard{api.DiscardBadAnswers}, 6), discardsOf(relay))
+		assert.Equal(t, api.CarriedRule, honest.Record.Finding().Rule)
+
+		saved, err := record.Decode(lied.Record.Encode())
+		require.NoError(t, err)
+		offline := record.Case{Record: saved, Region: lied.Region, Verifiers: lied.Verifiers}
+		record.Decide(offline)
+		for _, c := range []record.Case{lied, offline} {
+			assert.Equal(t, append(make([]api.Discard, 5), api.DiscardBadAnswers), discardsOf(c))
+			assert.Equal(t, []any{api.Confirmed, api.ItemisedRule}, []any{c.Record.Judgement.Outcome, c.Record.Finding().Rule})
+		}
+	}
+}
+
 func TestNoCarriedAnswerIsValidUnderAWeakKey(t *testing.T) {
 	colorado := recordtest.NewColorado(t)
 	identity := sig.PublicKey{1}

@@ -80,19 +80,23 @@ func Decide(cases ...Case) {
 	s.parts, s.ends = s.parts[:0], s.ends[:0]
 	for _, c := range cases {
 		own := c.screened()
-		p := part{reports: reports[:own], signed: signed[:own]}
-		for i, place := range places[:own] {
+		p := part{reports: reports[:own], signed: signed[:own], places: places[:own]}
+		for i, place := range p.places {
 			p.note(i, place)
 		}
 		if c.Proven == nil || p.claims.answered&^c.Proven.answered != 0 {
-			s.addAnswers(&c.Record.Challenge, &p)
+			s.addAnswers(&c.Record.Challenge, &p, p.claims.answered)
 		}
 		s.parts, s.ends = append(s.parts, p), append(s.ends, s.answers.Len())
 		signed, reports, places = signed[own:], reports[own:], places[own:]
 	}
 	for i, answersHold := range s.answers.CheckGroups(s.ends) {
 		c, p := cases[i], &s.parts[i]
-		c.judge(p.reports, p.signed, answersHold)
+		sound := p.claims.answered
+		if !answersHold {
+			sound = s.soundAnswers(c.Record, p)
+		}
+		c.judge(p.reports, p.signed, sound)
 		if c.Proven == nil {
 			continue
 		}
@@ -106,6 +110,7 @@ func Decide(cases ...Case) {
 type part struct {
 	reports []wire.Report
 	signed  []bool
+	places  []picks
 	claims  Proven // what is proven if their answers hold
 }
 
@@ -158,8 +163,8 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 	return ""
 }
 
-// judge decides one case from its screened reports.
-func (c Case) judge(reports []wire.Report, signed []bool, answersHold bool) {
+// judge decides one case from its screened reports. Only the carried answers of the sound picks hold.
+func (c Case) judge(reports []wire.Report, signed []bool, sound picks) {
 	terms := &c.Record.Challenge
 	used, noData := 0, false
 	valid := make([]judge.Measurement, 0, api.MaxVerifiers)
@@ -170,7 +175,7 @@ func (c Case) judge(reports []wire.Report, signed []bool, answersHold bool) {
 			continue
 		}
 		report, listing := reports[used], c.Verifiers[i]
-		w.Discard = discardOf(report, signed[used], terms.Picks[i].Run, terms.Data != nil, answersHold)
+		w.Discard = discardOf(report, signed[used], terms.Picks[i].Run, terms.Data != nil, sound&(1<<i) != 0)
 		noData = noData || w.Discard == api.DiscardNoData
 		used++
 		if w.Discard != "" {

@@ -39,6 +39,7 @@ const (
 	isAnchored = 4 << iota
 	hasWithin
 	isDeviceExcluded
+	hasAnswersApart
 	endOfFlags
 )
 
@@ -111,7 +112,8 @@ func isTerse(format int, outcome api.Outcome) bool {
 
 func (rec *Record) appendJudgement(b []byte) []byte {
 	j := &rec.Judgement
-	flags := codec.Flag(j.Anchored, isAnchored) | codec.Flag(j.Within != nil, hasWithin) | codec.Flag(j.DeviceExcluded, isDeviceExcluded)
+	flags := codec.Flag(j.Anchored, isAnchored) | codec.Flag(j.Within != nil, hasWithin) | codec.Flag(j.DeviceExcluded, isDeviceExcluded) |
+		codec.Flag(rec.answersApart, hasAnswersApart)
 	b = append(b, codeOf(outcomes, j.Outcome)|flags)
 	terse := isTerse(rec.Format(), j.Outcome)
 	if !terse {
@@ -143,6 +145,8 @@ func (rec *Record) readJudgement(r *codec.Reader, format int) {
 	j.Outcome, j.Anchored = wordOf(r, outcomes, head%isAnchored), head&isAnchored != 0
 	j.DeviceExcluded = head&isDeviceExcluded != 0
 	r.Require(!j.DeviceExcluded || rec.Challenge.ByDiscs && rec.Challenge.Device != nil)
+	rec.answersApart = head&hasAnswersApart != 0
+	r.Require(!rec.answersApart || rec.carries)
 	terse := isTerse(format, j.Outcome)
 	if !terse {
 		j.Reason = readWord(r, reasons)

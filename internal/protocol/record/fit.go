@@ -26,7 +26,7 @@ func CheckFitToSave(body []byte) error {
 	if d := terms.Device; d != nil {
 		fit = fit && finite(d.Position.Lat, d.Position.Lon, d.AccuracyKm)
 	}
-	if from := terms.Origin; from != nil {
+	for _, from := range terms.Origins() {
 		fit = fit && finiteCircle(from.Within) && finiteCircle(from.Device)
 	}
 	for i := range rec.Measurements {

@@ -73,7 +73,7 @@ func (rec *Record) measuredAndStated() api.Finding {
 	if f.MaxTCPGapMs = rec.Challenge.Link.MaxTCPGapMs; f.MaxTCPGapMs != 0 {
 		f.TCPGapMs = rec.tcpGapMs()
 	}
-	f.Travel = decision.TravelOf(rec.Challenge.Origin, &f, rec.Challenge.IssuedMs/1000)
+	f.Travel = decision.TravelFromEach(rec.Challenge.Origins(), &f, rec.Challenge.IssuedMs/1000)
 	return f
 }
 

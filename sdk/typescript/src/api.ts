@@ -100,9 +100,11 @@ export interface ZoneFinding {
 
 /** Compares a verdict with its ask's `previous`. */
 export interface Travel {
-  /** Where that put the subject. If that says less than its own `from` did, this is its own `from`. */
+  /** Where that or one before it put the subject. From rule 7 on, it is the one from which the journey takes the greatest speed. */
   from: { challenge: string; iat: number; within?: Circle; timed_in?: string; device?: Circle; device_age_seconds?: number };
-  /** The least distance between the two, and the most time that can have passed. */
+  /** The rest of the earlier verdicts that were compared, from rule 7 on. */
+  others?: Travel["from"][];
+  /** The least distance from `from`, and the most time that can have passed. */
   km: number;
   seconds: number;
   impossible: boolean;

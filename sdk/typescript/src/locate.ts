@@ -57,7 +57,10 @@ export function weigh(claims: Claims, want: Want, wantedAddress: boolean, nearKm
   if (claims.outcome !== "CONFIRMED") return answer(first ? "neither" : "near", first);
   if (first === "other_address" || first === "unmeasured" || first === "in_zone") return answer("neither", first);
   const against = confirmedDoubt(claims, want.confirmedDespite, device);
-  return answer(against || doubts.includes("zones_unproven") ? "neither" : "confirmed", against ?? first);
+  if (against) return answer("neither", against);
+  if (!doubts.includes("zones_unproven")) return answer("confirmed", first);
+  // An earlier rule signed the first doubt, though that may be one which stops no CONFIRMED.
+  return answer("neither", (claims.rule ?? 1) >= 7 ? "zones_unproven" : first);
 }
 
 /** It leaves out a doubt that is only the result of another: a verdict that has no place for the key contradicts no device. */

@@ -24,7 +24,11 @@ final class Weighing {
     if (against != null) {
       return new Location(Decision.NEITHER, against, doubts, claims);
     }
-    return new Location(doubts.contains("zones_unproven") ? Decision.NEITHER : Decision.CONFIRMED, first, doubts, claims);
+    if (!doubts.contains("zones_unproven")) {
+      return new Location(Decision.CONFIRMED, first, doubts, claims);
+    }
+    // An earlier rule signed the first doubt, though that may be one which stops no CONFIRMED.
+    return new Location(Decision.NEITHER, claims.rule() >= 7 ? "zones_unproven" : first, doubts, claims);
   }
 
   /** It leaves out a doubt that is only the result of another: a verdict that has no place for the key contradicts no device. */
