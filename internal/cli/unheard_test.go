@@ -30,8 +30,14 @@ type blackout struct {
 	disk      *vfs.MemFS // c1's
 }
 
-// newBlackout leaves the verdict on one follower, or on both.
+// newBlackout leaves the verdict on one follower, or on both. Neither has its note of the commit, as if those had been put back.
 func newBlackout(t *testing.T, onBoth bool) *blackout {
+	t.Helper()
+	return blackoutWith(t, onBoth, (*ledgertest.Node).ForgetCommit)
+}
+
+// blackoutWith calls whileOff for each follower.
+func blackoutWith(t *testing.T, onBoth bool, whileOff func(*ledgertest.Node)) *blackout {
 	t.Helper()
 	b := &blackout{Cluster: ledgertest.Start(t, 3), t: t, disk: vfs.NewMem()}
 	leader, followers := b.Roles()
@@ -51,6 +57,7 @@ func newBlackout(t *testing.T, onBoth bool) *blackout {
 	stop()
 	for _, n := range followers {
 		n.Coordinators, b.followers = []string{"c1"}, append(b.followers, n.Name)
+		whileOff(n)
 		n.Start()
 	}
 	b.operator = b.NewClient(identity.Ledger)
@@ -114,6 +121,11 @@ func TestAForceWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
 		b := newBlackout(t, false)
 		require.NoError(t, b.force("c1"))
 		require.False(t, b.hasTheVerdict())
+	})
+	simtest.Run(t, "unless a replica has noted the commit", func(t *testing.T) {
+		b := blackoutWith(t, false, func(*ledgertest.Node) {})
+		require.NoError(t, b.force())
+		require.True(t, b.hasTheVerdict())
 	})
 	simtest.Run(t, "unless a majority has the verdict", func(t *testing.T) {
 		b := newBlackout(t, true)

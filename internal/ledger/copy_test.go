@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
@@ -103,17 +105,20 @@ func TestNoCopyOutlivesAnErasure(t *testing.T) {
 	})
 }
 
-// A save waits for the batch before it, and then for its own.
+// A save waits for the batch before it, and then for its own. From cluster version 5 it also waits for the note of its commit.
 func TestABatchTakesTheTimeOfOneSync(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		const sync = 100 * time.Millisecond
-		cluster := ledgertest.Start(t, 3)
-		for _, n := range cluster.Nodes {
-			slowSyncs(n, sync)
-			n.CredentialsSync.Store(int64(sync))
-		}
-		require.InDelta(t, 2, float64(longestSave(t, cluster, 2*time.Second))/float64(sync), 0.3)
-	})
+	t.Parallel()
+	for at, syncs := range map[version.Cluster]float64{version.V4: 2, version.V5: 3} {
+		simtest.Run(t, fmt.Sprint("version ", at), func(t *testing.T) {
+			const sync = 100 * time.Millisecond
+			cluster := ledgertest.StartAt(t, 3, at)
+			for _, n := range cluster.Nodes {
+				slowSyncs(n, sync)
+				n.CredentialsSync.Store(int64(sync))
+			}
+			require.InDelta(t, syncs, float64(longestSave(t, cluster, 2*time.Second))/float64(sync), 0.3)
+		})
+	}
 }
 
 func TestAKeyThatCannotBeReadIsKeptUntilItIsDeleted(t *testing.T) {

@@ -225,6 +225,7 @@ func testABackupPassesOverAnotherClustersFolder(t *testing.T) {
 	foreign.Stop()
 	n.Stop()
 	n.Disk = foreign.Disk
+	require.NoError(t, n.Credentials.RemoveAll("/"+store.NoteFile)) // With its list, the replica would refuse the folder.
 	n.Start()
 	awaitLog(cluster, n, "opened the data folder\" verdicts=30")
 	_, err := backup.Take(patient(t), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", nil, quietly)

@@ -71,6 +71,7 @@ func TestKnownACoordinatorThatWasPutBackPassesForHeard(t *testing.T) {
 		coordinator.Close()
 		cluster.Client().Close()
 		ledgertest.PowerCut(0, leader, followers[0], followers[1])
+		leader.ForgetCommit() // as if the other two had made the majority
 		leader.Start()
 		keeping(t, cluster, old)
 		time.Sleep(3 * time.Second)

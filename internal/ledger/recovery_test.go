@@ -154,7 +154,7 @@ func TestAnOldLeadersUncommittedEntriesAreNeverSigned(t *testing.T) {
 	})
 }
 
-func TestOnlyARunningCoordinatorConfirmsTheLastVerdict(t *testing.T) {
+func TestWithNoNoteOnlyARunningCoordinatorConfirmsTheLastVerdict(t *testing.T) {
 	t.Parallel()
 	for _, running := range []bool{true, false} {
 		eachRunbook(t, func(t *testing.T, cluster *ledgertest.Cluster, follow runbook) {
@@ -163,6 +163,8 @@ func TestOnlyARunningCoordinatorConfirmsTheLastVerdict(t *testing.T) {
 			survivor, others := cluster.Roles()
 			last := save(t, c, proposal(c, "north", "ann"))
 			ledgertest.PowerCut(100, cluster.Nodes...)
+			survivor.ForgetCommit()
+			others[1].ForgetCommit()
 			if others[1].Wipe(); !running {
 				c.Close()
 			}

@@ -8,6 +8,8 @@
 
 **Cause.** That disk is [just what it would be](../durable-witnesses.md#what-cannot-be-had) if the lost replicas had returned other verdicts for those challenges.
 
+**Narrowed again.** From cluster version 5 a majority [notes each commit](../attested-commits.md) before its verdicts are returned. So a force of a sound majority loses none, and a restore loses them only if its survivor was not among those that noted it. The two tests below delete that note.
+
 **Narrowed.** A backup with no leader now has the survivor commit what the archive's backup confirms, as a force does. Without `--archive`, `restore` and `recover` name the archive that the ledger records, and need `--accept-loss`.
 A second developer (a model) checked the rest of the argument, and found no way round it when no archive and no mark has the verdict. A running coordinator already passes other nodes' marks on.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Depends on timing: the survivor must die before it has written that the last verdict is committed.
 # A verdict is returned, and the site loses power. One follower's disk survives, and no mark of that verdict. A restore sets it aside.
+# The follower's note of the commit is deleted, as if it had not been among the majority that noted it.
 . "$(dirname "$0")/lib/cluster.sh"
 up
 leads() { regioncheck replica status --credentials cluster/nodes/l1 --json >status.json && is '.leader == "l1"' status.json; }
@@ -12,7 +13,7 @@ must check $C1
 crash $nodes
 mv verdict.json returned.json
 
-rm cluster/nodes/[cv]*/ledger-marks
+rm cluster/nodes/[cv]*/ledger-marks cluster/nodes/l2/ledger-commit
 start l2
 must regioncheck backup backup-1 --credentials cluster/nodes/l2 --survivor
 stop l2

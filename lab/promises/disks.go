@@ -48,7 +48,7 @@ func (n *nodes) swap(names ...string) {
 }
 
 // noteFiles are what nodes keep in their credentials folders to notice a rollback.
-var noteFiles = []string{"ledger-progress", "ledger-lacks", "ledger-marks"}
+var noteFiles = []string{"ledger-progress", "ledger-commit", "ledger-lacks", "ledger-marks"}
 
 // eachNote visits the paths of the nodes' notes and of their spares. Neither need exist.
 func (n *nodes) eachNote(names []string, visit func(note, spare string) error) {

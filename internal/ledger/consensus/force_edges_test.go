@@ -64,3 +64,25 @@ func TestTheBestLogOfAForceAppliesItsOwnPromotion(t *testing.T) {
 	require.True(t, s.serves(200))
 	require.NoError(t, s.violation)
 }
+
+// The order names the replica that is cut off, since the operator reaches it. A replica that has not restarted is in no recovery,
+// but waits for it all the same.
+func TestAForceGoesOnWithoutTheReplicaThatStatusNames(t *testing.T) {
+	force := func(restarted bool) error {
+		s, m := serving(t, 3, suspending)
+		survivor, suspended, unheard := m[0], m[1], m[2]
+		s.crash(suspended)
+		require.True(t, s.until(2*suspendedWithin, func() bool { return s.membership.Suspends(suspended.name) }))
+		s.run(20)
+		s.cutOff(unheard)
+		s.start(suspended)
+		if restarted {
+			s.powerCut(survivor)
+		}
+		require.False(t, s.commits(200))
+		require.Equal(t, []string{unheard.name}, survivor.node.Waiting())
+		return s.forceAt(survivor, s.clock())
+	}
+	require.NoError(t, force(true))
+	require.NoError(t, force(false))
+}

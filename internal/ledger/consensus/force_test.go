@@ -272,6 +272,7 @@ func TestAForceThatReachedOnlyAMinorityIsDropped(t *testing.T) {
 // unfinished leaves two replicas in a force's term, with a returned verdict that neither knows to be committed, and starts all three.
 func unfinished(t *testing.T, rules Config) (*forceSim, []*machine) {
 	t.Helper()
+	rules.Attesting = unattested.Attesting
 	f := newForceSim(1, 3, rules)
 	m := f.roles()
 	require.True(t, f.check(f.tellers[1]))
@@ -323,7 +324,7 @@ func TestAForceNamesACoordinatorWhoseMarksDoNotReachTheTail(t *testing.T) {
 			return []entry.Mark{{Position: entry.Position{Term: returned.Term - 1, Index: 1}}, {Position: entry.Position{Term: returned.Term, Index: returned.Index + 1}}}
 		},
 	} {
-		f := newForceSim(1, 3, Config{})
+		f := newForceSim(1, 3, unattested)
 		m, c := f.roles(), f.tellers[1]
 		f.crash(m[2])
 		require.True(t, f.check(c))

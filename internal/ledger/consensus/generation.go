@@ -97,6 +97,7 @@ func (n *Node) requireGenerations() {
 // dropRun stops counting all that a peer's last run has said, and withdraws its token.
 func (n *Node) dropRun(p *peer) {
 	p.run, p.gave, p.got, p.unanswered, p.end = 0, 0, 0, nil, logEnd{}
+	p.noted, p.askedToNote = entry.Position{}, entry.Position{}
 	delete(n.recovery.answers, p.name)
 	delete(n.recovery.earlier, p.name)
 	delete(n.election.votes, p.name)

@@ -37,6 +37,7 @@ func TestReturnerFromAForceOnAFastClockStopsNobody(t *testing.T) {
 		history := entry.HistoryOf(s.leader().term())
 
 		early.disk = old
+		old.commit = max(old.commit, early.noted.Index) // What it applied after its start would be taken for the ledger.
 		s.start(early)
 		s.run(100)
 		require.Equal(t, Conflicting, early.node.Status().Stop, "it cannot know that its own force was not the last to commit")
@@ -120,7 +121,7 @@ func TestAMarkConfirmsOnlyTheVeryEntry(t *testing.T) {
 // One has seen a later term, so their logs do not prove it either.
 func stranded(t *testing.T) (*sim, []*machine) {
 	t.Helper()
-	s, m := serving(t, 3, Config{})
+	s, m := serving(t, 3, unattested)
 	s.propose(m[0])
 	s.run(5)
 	for _, each := range m {

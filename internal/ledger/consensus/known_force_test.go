@@ -98,29 +98,3 @@ func TestKnownAReplicaThatAForceGaveUpHoldsUpTheStartOfALaterMember(t *testing.T
 	resumed := resumes(false)
 	knowntest.Fails(t, "given-up-replica-holds-up-a-start", func(t require.TestingT) { require.True(t, resumed) })
 }
-
-// The order names the replica that is cut off, since the operator reaches it. A replica that has not restarted is in no recovery,
-// and the check knows only of those whom a recovery waits for.
-func TestKnownAForceIsRefusedForTheReplicaThatStatusNames(t *testing.T) {
-	force := func(restarted bool) error {
-		s, m := serving(t, 3, suspending)
-		survivor, suspended, unheard := m[0], m[1], m[2]
-		s.crash(suspended)
-		require.True(t, s.until(2*suspendedWithin, func() bool { return s.membership.Suspends(suspended.name) }))
-		s.run(20)
-		s.cutOff(unheard)
-		s.start(suspended)
-		if restarted {
-			s.powerCut(survivor)
-		}
-		require.False(t, s.commits(200))
-		require.Equal(t, []string{unheard.name}, survivor.node.Waiting())
-		return s.forceAt(survivor, s.clock())
-	}
-	require.NoError(t, force(true))
-	err := force(false)
-	if err != nil {
-		require.ErrorContains(t, err, "no longer hears")
-	}
-	knowntest.Fails(t, "force-refused-for-an-awaited-replica", func(t require.TestingT) { require.NoError(t, err) })
-}

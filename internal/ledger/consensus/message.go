@@ -26,12 +26,14 @@ const (
 	kindOrderOnce             // asks a feeder to pass one append on. Only releases up to 0.7.0 send it.
 	kindFed                   // carries an append that a feeder has passed on
 	kindOrder                 // tells a feeder what to do for a follower
+	kindNote                  // asks a voter to note a commit, from cluster version 5
+	kindNoted                 // says which commit the sender has on disk
 	kinds
 )
 
 // replicates reports whether the kind is part of Raft's own traffic, which says nothing more of its sender.
 func (k kind) replicates() bool {
-	return k == kindRaft || k == kindOrderOnce || k == kindFed || k == kindOrder
+	return k == kindRaft || k == kindOrderOnce || k == kindFed || k == kindOrder || k == kindNote || k == kindNoted
 }
 
 // A Message goes from one replica to another. It may be lost, late or repeated.

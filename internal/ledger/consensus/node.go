@@ -85,6 +85,8 @@ type Config struct {
 	Remembered entry.View
 	// Progress is that of the last Write, kept in the same place.
 	Progress Progress
+	// Noted is the last Output.Note, also kept there.
+	Noted entry.Position
 	// Gap is set if the log ends at damage.
 	Gap Gap
 	// Resume is set if the last run, in this process, ended with that write.
@@ -105,6 +107,8 @@ type Config struct {
 	Spare func() bool
 	// Suspending, if set, reports whether the log's cluster version lets a leader suspend voters.
 	Suspending func() bool
+	// Attesting, if set, reports whether the log's cluster version lets a leader have voters note its commits.
+	Attesting func() bool
 	// Unfed, if set, reports whether some replica may be of release 0.7.0, which takes no standing order. A leader then sends to all by itself,
 	// and checks their acknowledgements.
 	Unfed func() bool
@@ -179,6 +183,8 @@ type Node struct {
 	forcing   forcing
 	marks     clientMarks
 
+	attestation attestation
+
 	// Replication.
 	roundTripTicks int
 	heirs          []string
@@ -194,7 +200,7 @@ func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
 		state: cfg.State, written: cfg.State, peers: map[uint64]*peer{},
-		known: cfg.Remembered, saved: cfg.Remembered,
+		known: cfg.Remembered, saved: cfg.Remembered, attestation: attestation{known: cfg.Noted, noted: cfg.Noted},
 	}
 	n.raftLog = raftLog{stored: cfg.Log, commit: cfg.Applied, applied: cfg.Applied}
 	n.members = members{self: cfg.Name, state: &n.state, membership: cfg.Membership}
@@ -280,11 +286,13 @@ func (n *Node) Tick() {
 	n.greet()
 	n.tickGap()
 	n.tickCanvass()
+	n.commitNoted()
 	n.tickForce()
 	n.tickRecovery()
 	switch {
 	case n.role == raft.StateLeader:
 		n.tickLeader()
+		n.attest(true)
 	case n.recovery.settled:
 		n.commitKnownMembership()
 		n.tickElection()

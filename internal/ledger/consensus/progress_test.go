@@ -203,7 +203,7 @@ func TestALeaderKnowsWhenAMajorityHasStartedAfresh(t *testing.T) {
 }
 
 func TestAForceKeepsWhatAMajorityHolds(t *testing.T) {
-	s, m := serving(t, 3, Config{})
+	s, m := serving(t, 3, unattested)
 	s.propose(m[0])
 	s.run(5)
 	returned := s.mark

@@ -112,7 +112,7 @@ func (n *Node) hearCandidate(m *raftpb.Message) {
 		n.sendRaft(&raftpb.Message{
 			Type: raftpb.MsgPreVoteResp.Enum(), From: new(n.id), To: m.From, Term: new(n.state.Term), Reject: new(true),
 		})
-	case n.crossing(m.GetTerm()) && n.applied < n.commit:
+	case n.crossing(m.GetTerm()) && n.applied < max(n.commit, n.notedCommit()):
 		// The candidate keeps what this replica says that it has applied, and would set the rest aside.
 	case !entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Behind(n.recovery.floor):
 		if !(entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}).Behind(n.last) {

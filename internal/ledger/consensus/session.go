@@ -48,6 +48,8 @@ type peer struct {
 	followedAt int
 	// holds is the last entry that it has acknowledged to this replica as a suspended leader.
 	holds entry.Position
+	// noted is the last commit that this run of it has said is on its disk, and askedToNote the last that it was asked for.
+	noted, askedToNote entry.Position
 }
 
 func (n *Node) peer(name string) *peer {
@@ -77,6 +79,8 @@ func (n *Node) Receive(from string, m Message) {
 		n.hearOrderOnce(p, m)
 	case m.kind == kindFed:
 		n.hearFed(m)
+	case m.kind == kindNote || m.kind == kindNoted:
+		n.hearNote(p, m)
 	case !n.hearGenerations(p, m):
 	case m.kind == kindStale:
 		n.askForToken(p)

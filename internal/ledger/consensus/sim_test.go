@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -70,20 +71,21 @@ func (s *sim) write(m *machine, w Write) {
 }
 
 type machine struct {
-	name        string
-	disk        *disk
-	old         *disk      // a copy from some earlier moment
-	node        *Node      // nil while it is down
-	view        entry.View // kept with its credentials
-	progress    Progress   // and so is this
-	oldProgress Progress   // from the same moment as old
-	checked     uint64     // how much of its log is known to be the ledger's
-	writes      []Write
-	applies     []Apply
-	backlogs    []*Backlog
-	transfer    *transfer
-	resume      *Install
-	earlier     *Earlier
+	name          string
+	disk          *disk
+	old           *disk          // a copy from some earlier moment
+	node          *Node          // nil while it is down
+	view          entry.View     // kept with its credentials
+	progress      Progress       // and so is this
+	oldProgress   Progress       // from the same moment as old
+	checked       uint64         // how much of its log is known to be the ledger's
+	noted, toNote entry.Position // its note of a commit, and one that is being written
+	writes        []Write
+	applies       []Apply
+	backlogs      []*Backlog
+	transfer      *transfer
+	resume        *Install
+	earlier       *Earlier
 	// forgetful is set from the loss of a disk until the replica has caught up.
 	forgetful bool
 	frozen    bool
@@ -180,6 +182,9 @@ func (s *sim) start(m *machine) {
 	cfg := s.rules
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Earlier, m.earlier = m.earlier, nil
+	if cfg.Attesting == nil {
+		cfg.Attesting = func() bool { return true }
+	}
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	if s.mixesRoutes { // Each run decides for itself, which also plays every change between them.
 		cfg.heavyBytes, cfg.Unfed = (s.now+len(m.disk.entries))%2, func() bool { return s.now%512 > 460 }
@@ -206,7 +211,7 @@ func (s *sim) start(m *machine) {
 		cfg.Remembered = m.view
 	}
 	if s.without != progress && s.without != repair { // The note would show what a torn write lacks.
-		cfg.Progress = m.progress
+		cfg.Progress, cfg.Noted = m.progress, m.noted
 	}
 	if len(m.disk.beyond) > 0 {
 		cfg.Gap = m.disk
@@ -232,7 +237,10 @@ func (s *sim) crash(m *machine) {
 			break
 		}
 	}
-	m.node, m.writes, m.applies, m.backlogs, m.frozen = nil, nil, nil, nil, false
+	if m.toNote.Index > 0 && s.now%2 == 0 {
+		m.noted = m.toNote
+	}
+	m.node, m.writes, m.applies, m.backlogs, m.frozen, m.toNote = nil, nil, nil, nil, false, entry.Position{}
 }
 
 // forget restarts a replica on another disk.
@@ -240,7 +248,7 @@ func (s *sim) forget(m *machine, d *disk) {
 	s.crash(m)
 	wasForeign := s.foreign(m)
 	if m.disk, m.forgetful = d.clone(), true; s.now%2 == 0 && !s.keepProgress { // The note is as old as the disk.
-		if m.progress = (Progress{}); d == m.old {
+		if m.progress, m.noted = (Progress{}), (entry.Position{}); d == m.old {
 			m.progress = m.oldProgress
 		}
 	}
@@ -268,7 +276,7 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	f(m.node)
 	out := m.node.Output()
 	m.writes, m.applies = append(m.writes, out.Writes...), append(m.applies, out.Applies...)
-	m.backlogs = append(m.backlogs, out.Backlogs...)
+	m.backlogs, m.toNote = append(m.backlogs, out.Backlogs...), cmp.Or(out.Note, m.toNote)
 	s.sendAll(m, out.Messages)
 	for _, read := range out.Reads {
 		if need := s.reads[binary.BigEndian.Uint64(read.RequestCtx)]; read.Index < need.Index && s.current(m) && !s.history.Replaces(need.History()) {
@@ -366,6 +374,10 @@ func (s *sim) work(m *machine) {
 			return
 		}
 		s.on(m, func(n *Node) { n.Done(w.Receipt) })
+	}
+	if m.toNote.Index > 0 && !m.frozen && s.now%max(m.slowness, s.slowness, 1) == 0 && s.rand.Float64() >= s.lateness {
+		m.noted, m.toNote = m.toNote, entry.Position{}
+		s.on(m, func(n *Node) { n.Noted(m.noted) })
 	}
 	for len(m.applies) > 0 && !m.frozen && !m.stuck && s.rand.Float64() >= s.lateness {
 		a := m.applies[0]

@@ -196,7 +196,7 @@ func onlyTheSuspendedHasAll(t *testing.T) (*sim, []*machine) {
 	t.Helper()
 	s, m := reinstatedUnseen(t)
 	s.crash(m[2])
-	m[2].disk.commit, m[2].view = m[0].disk.commit, m[0].view
+	m[2].disk.commit, m[2].view, m[2].noted = m[0].disk.commit, m[0].view, entry.Position{}
 	s.isolate()
 	s.revive()
 	return s, m

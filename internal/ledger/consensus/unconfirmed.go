@@ -104,10 +104,14 @@ func (n *Node) heldByMajority(answers map[string]standing) uint64 {
 	return 0
 }
 
-// commitNoted commits again what an earlier run had applied when a force raised its term. The log has no later entry
-// to record that, and marks no longer commit anything.
+// commitNoted commits what the replica's notes show to be committed, while no leader is there to say so. The log may have no later
+// entry to record that. Once a force has raised the term, marks no longer commit anything, so all that was applied then counts too.
 func (n *Node) commitNoted() {
-	if at := n.progress.applied; n.crossing(n.state.Term) && n.couldCommit(at) {
+	at := n.attestation.known
+	if applied := n.progress.applied; n.crossing(n.state.Term) && n.couldCommit(applied) {
+		at = applied
+	}
+	if n.couldCommit(at) && !n.campaigning() { // A candidate would follow the phantom, so it waits for a later tick.
 		n.commitUpTo(at.Index)
 		n.drain()
 	}
@@ -127,7 +131,7 @@ func (n *Node) Confirmed() uint64 { return n.confirmed() }
 
 // confirmed returns the last index of the log that any replica is known to have committed.
 func (n *Node) confirmed() uint64 {
-	index := max(n.commit, n.final(), n.marks.markedIndex())
+	index := max(n.commit, n.final(), n.marks.markedIndex(), n.notedCommit())
 	if n.holds(n.known.At) {
 		index = max(index, n.known.At.Index)
 	}

@@ -49,6 +49,8 @@ type Output struct {
 	Applies  []Apply
 	// Backlogs may be read in any order, and beside all other work.
 	Backlogs []*Backlog
+	// Note, unless it is zero, is to be kept for Config.Noted, and then passed to Noted. A later one may take its place.
+	Note entry.Position
 	// Reads answer calls of Read.
 	Reads []raft.ReadState
 	// Repair fills Config.Gap. Once it is written, the node is to be started again.
@@ -139,6 +141,7 @@ func (n *Node) drain() {
 		}
 	}
 	n.replicate()
+	n.attest(false)
 	if n.noteWhole(); n.progress.due || !n.known.Same(n.saved) {
 		n.push(Write{})
 	}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/ledger/clock"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/replica"
@@ -177,6 +178,11 @@ func PowerCut(unsynced int, nodes ...*Node) {
 func (n *Node) Wipe() {
 	n.Kill()
 	n.Disk = vfs.NewCrashableMem()
+}
+
+// ForgetCommit takes from a stopped replica its note of the last commit, as an old credentials folder would.
+func (n *Node) ForgetCommit() {
+	require.NoError(n.tb, errors.Join(n.Credentials.Remove("/"+replica.CommitFile), disklog.SyncDir(n.Credentials, "/")))
 }
 
 func (n *Node) end(how func(*replica.Replica) error) {

@@ -6,6 +6,7 @@ import (
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/notefile"
 )
 
@@ -44,11 +45,15 @@ func (e *engine) openNotes() (err error) {
 	if e.rollback.lacks.file, err = open(LacksFile, lacksVersion, e.rollback.lacks.read); err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errCredentials, err), e.progress.file.Close())
 	}
+	e.commits.due = newQueue[entry.Position]()
+	if e.commits.file, err = open(CommitFile, commitVersion, e.commits.read); err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", errCredentials, err), e.progress.file.Close(), e.rollback.lacks.file.Close())
+	}
 	return nil
 }
 
 func (e *engine) closeNotes() error {
-	return errors.Join(e.progress.file.Close(), e.rollback.lacks.file.Close())
+	return errors.Join(e.progress.file.Close(), e.rollback.lacks.file.Close(), e.commits.file.Close())
 }
 
 func (p *progress) note(next consensus.Progress) error { return p.noteWith(next, p.unplaced) }

@@ -43,7 +43,7 @@ const (
 type Config struct {
 	Identity *identity.Identity
 	Dir      string
-	// Credentials is a folder that does not share the fate of Dir. The replica keeps ViewFile, ProgressFile and LacksFile there.
+	// Credentials is a folder that does not share the fate of Dir. The replica keeps ViewFile, ProgressFile, CommitFile and LacksFile there.
 	Credentials string
 	Listen      string
 	// Members gives each replica's address by name, and is used only while Dir is
