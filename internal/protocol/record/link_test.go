@@ -86,3 +86,15 @@ func TestAnyTwoReportsWithinTheirNearTripsMeetTheLimit(t *testing.T) {
 		assert.Greater(t, *f.MaxKmOutside, 0.9*km-300, "and little less would not")
 	}
 }
+
+func TestANearTripNeverGivesADiscThatStandsForTheWholeEarth(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	for km := 9000.0; km <= api.MaxNearKm; km += 500 {
+		f := homeWith(t, colorado, challenge.Link{PatienceMs: 2000}, func(i int, r *wire.Report) {
+			v := colorado.Verifiers[i]
+			r.RTT = judge.NearTrip(colorado.Region, geo.Point(v.Position), v.ErrorKm, km, judge.DefaultSpeed)
+		}).Finding()
+		require.NotNil(t, f.MaxKmOutside, km)
+		assert.LessOrEqual(t, *f.MaxKmOutside, km)
+	}
+}
