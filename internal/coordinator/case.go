@@ -56,6 +56,7 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if err := cmp.Or(err, failure); err != nil {
 		return gathered{}, err
 	}
+	dropFalseLimits(prepared.Case)
 	if err := c.admitDate(c.Ledger.Now().Ms); err != nil {
 		return gathered{}, err
 	}

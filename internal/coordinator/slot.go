@@ -13,8 +13,11 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/region"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/wire"
 )
 
 // owedRate is how often a second an agent may try for a challenge that it is owed. An honest one pauses for longer.
@@ -125,17 +128,35 @@ func (c *Coordinator) pickForSlot(plan *plan, ask *api.Ask) ([]choice, error) {
 		return 0, usable
 	})
 	for i := range picked {
-		picked[i].Needed = plan.slowAfter(picked[i].Index)
+		picked[i].Needed = slowAfter(plan.region, &plan.candidates[picked[i].Index].Listing, plan.speed)
 	}
 	return c.leaseChosen(plan, picked, err)
 }
 
-// slowAfter is the round trip from candidate i whose disc reaches dataproof.MarginKm beyond the border, or 0 if it can be no anchor.
-func (p *plan) slowAfter(i int) time.Duration {
-	v := p.candidates[i]
-	_, km := p.region.NearestBorder(geo.Point(v.Position))
-	if km <= v.ErrorKm || !p.region.Contains(geo.Point(v.Position)) {
+// slowAfter is the round trip from a verifier whose disc reaches dataproof.MarginKm beyond the border, or 0 if it can be no anchor.
+func slowAfter(r *region.Region, v *api.Listing, speed float64) time.Duration {
+	site := r.Site(geo.Point(v.Position))
+	if site.BorderKm <= v.ErrorKm || !site.Inside {
 		return 0
 	}
-	return time.Duration((km - v.ErrorKm + dataproof.MarginKm) / judge.RadiusKm(time.Second, p.speed, 0) * float64(time.Second))
+	return time.Duration((site.BorderKm - v.ErrorKm + dataproof.MarginKm) / judge.RadiusKm(time.Second, speed, 0) * float64(time.Second))
+}
+
+// dropFalseLimits leaves out each of a slot's reports that states a longer limit than its pass had. A server's witnesses are
+// chosen by those limits, so any picked liar could otherwise make itself one, and call every slot clean.
+//
+// Such a report then counts as missing. Any label that excused it would excuse a host that forged one.
+func dropFalseLimits(c record.Case) {
+	terms := &c.Record.Challenge
+	if !terms.Slot {
+		return
+	}
+	for i := range c.Record.Measurements {
+		w := &c.Record.Measurements[i]
+		report, err := wire.ParseReport(w.Report)
+		// The microsecond allows for another processor's rounding.
+		if err == nil && report.Limit > slowAfter(c.Region, &c.Verifiers[i].Listing, terms.Speed)+time.Microsecond {
+			w.Report = nil
+		}
+	}
 }

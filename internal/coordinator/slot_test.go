@@ -289,3 +289,30 @@ func TestAServersRepeatLeavesTheShareOfTheChecksThatAreOwed(t *testing.T) {
 		assert.Equal(t, account, accountOf(&terms.Terms))
 	}
 }
+
+func TestAReportThatStatesALongerLimitThanItsPassIsLeftOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		issued, terms := r.slot(time.Now().UnixMilli())
+		submission := &api.Submission{Token: issued.Token, WithEvidence: true}
+		var liar string
+		for i, v := range r.colorado.Verifiers {
+			pick := slices.IndexFunc(issued.Verifiers, func(target api.Target) bool { return target.ID == v.Verifier })
+			if pick < 0 {
+				continue
+			}
+			report := r.colorado.Report(i, recordtest.Denver)
+			report.Data, report.Limit = true, passOf(t, issued.Verifiers[pick], &terms).Needed
+			if report.Limit == 0 && liar == "" && !issued.Verifiers[pick].Spare { // It is outside, and would have the most time to spare.
+				liar, report.Limit = v.Verifier, time.Second
+			}
+			submission.Reports = append(submission.Reports, r.colorado.Sign(i, &terms, report))
+		}
+		labels := map[string]api.Discard{}
+		for _, m := range r.submit(submission).Evidence.Measurements {
+			labels[m.Verifier] = m.Reason
+		}
+		require.Contains(t, labels, "den-1")
+		assert.Equal(t, []api.Discard{"", api.DiscardMissing}, []api.Discard{labels["den-1"], labels[liar]})
+	})
+}
