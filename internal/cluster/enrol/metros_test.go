@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/geo"
@@ -78,8 +79,16 @@ func TestATrialOnOneMachineKeepsItsMetros(t *testing.T) {
 	}
 }
 
-func TestATownBetweenTwoMetrosDoesNotMakeThemOne(t *testing.T) {
-	require.Equal(t, []string{"Boulder", "Denver"}, listedMetros(t, map[string]float64{"Denver": 0, "Broomfield": 18, "Boulder": 30}))
+func TestACityHasSuburbsOnAllSidesWithinTheWidthOfAMetro(t *testing.T) {
+	require.Equal(t, []string{"Aurora"}, listedMetros(t, map[string]float64{"Aurora": -18, "Denver": 0, "Golden": 19}))
+	require.Equal(t, []string{"A", "E"}, listedMetros(t, map[string]float64{"A": 0, "B": 20, "C": 41, "D": 63, "E": 86}))
+}
+
+func TestSuburbsOnTwoSidesStayApartUntilClusterVersion5(t *testing.T) {
+	north := api.Point{Lat: 18 / geo.KmPerDegree}
+	fleet := []api.NodeSpec{{Metro: "Aurora", Position: api.Point{Lat: -north.Lat}}, {Metro: "Denver"}, {Metro: "Golden", Position: north}}
+	book := UsualMetros(catalog.New(catalogtest.NewAt(version.V4)).Snapshot(), fleet...)
+	require.NotEqual(t, book.Of("Aurora"), book.Of("Golden"))
 }
 
 // Otherwise its verifiers and one other metro's would pass for three metros.

@@ -48,7 +48,15 @@ func Spelt(sites []Site) Book {
 // Joined returns the book that goes by position too.
 func Joined(sites []Site) Book {
 	book := Spelt(sites)
-	book.joinNearby(sites)
+	book.joinNearby(sites, (*namedMetro).fitsWith)
+	return book
+}
+
+// JoinedPairwise is Joined as release 0.8.0 has it, in which names are one metro only if each adjoins all the others. So a city
+// cannot have suburbs on two sides.
+func JoinedPairwise(sites []Site) Book {
+	book := Spelt(sites)
+	book.joinNearby(sites, (*namedMetro).adjoins)
 	return book
 }
 
@@ -72,7 +80,7 @@ type namedMetro struct {
 
 // joinNearby makes one metro of two that fit in one, if they share a word, as "Denver" and "Denver, CO" do, or one is the
 // other's suburb.
-func (b Book) joinNearby(verifiers []Site) {
+func (b Book) joinNearby(verifiers []Site, mayJoin func(m, other *namedMetro) bool) {
 	byName := map[string]*namedMetro{}
 	for _, v := range verifiers {
 		name := b.spellings.Of(v.Metro)
@@ -95,19 +103,19 @@ func (b Book) joinNearby(verifiers []Site) {
 			if other.kmNorth()-m.kmNorth() > WidthKm {
 				break
 			}
-			if m.sharesAWord(other) && fitInOneMetro(m.positions, other.positions) {
+			if m.sharesAWord(other) && m.fitsWith(other) {
 				b.join(b.Of(m.name), b.Of(other.name))
 			} else if m.adjoins(other) {
 				neighbours = append(neighbours, [2]*namedMetro{m, other})
 			}
 		}
 	}
-	b.joinSuburbs(metros, neighbours)
+	b.joinSuburbs(metros, neighbours, mayJoin)
 }
 
-// joinSuburbs joins the nearest neighbours first, and only if all their names adjoin each other. Otherwise a new verifier
-// between two metros would make them one, and could leave a region with too few.
-func (b Book) joinSuburbs(metros []*namedMetro, neighbours [][2]*namedMetro) {
+// joinSuburbs joins the nearest neighbours first, and only if each name that one has taken in may join each of the other's.
+// So a new verifier between two metros can make them one.
+func (b Book) joinSuburbs(metros []*namedMetro, neighbours [][2]*namedMetro, mayJoin func(m, other *namedMetro) bool) {
 	parts := map[string][]*namedMetro{}
 	for _, m := range metros {
 		parts[b.Of(m.name)] = append(parts[b.Of(m.name)], m)
@@ -116,7 +124,7 @@ func (b Book) joinSuburbs(metros []*namedMetro, neighbours [][2]*namedMetro) {
 	for _, pair := range neighbours {
 		one, other := b.Of(pair[0].name), b.Of(pair[1].name)
 		apart := func(m *namedMetro) bool {
-			return slices.ContainsFunc(parts[other], func(o *namedMetro) bool { return !m.adjoins(o) })
+			return slices.ContainsFunc(parts[other], func(o *namedMetro) bool { return !mayJoin(m, o) })
 		}
 		if one != other && !slices.ContainsFunc(parts[one], apart) {
 			b.join(one, other)
@@ -141,7 +149,7 @@ func (m *namedMetro) sharesAWord(other *namedMetro) bool {
 }
 
 func (m *namedMetro) adjoins(other *namedMetro) bool {
-	return m.gapKm(other) <= suburbKm && fitInOneMetro(m.positions, other.positions)
+	return m.gapKm(other) <= suburbKm && m.fitsWith(other)
 }
 
 // gapKm is in whole kilometres, so that every processor puts neighbours in the same order.
@@ -150,8 +158,8 @@ func (m *namedMetro) gapKm(other *namedMetro) float64 {
 	return math.Round(least)
 }
 
-func fitInOneMetro(some, others []geo.Point) bool {
-	_, most := kmBetween(some, others)
+func (m *namedMetro) fitsWith(other *namedMetro) bool {
+	_, most := kmBetween(m.positions, other.positions)
 	return most <= WidthKm
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/cluster/enrol"
@@ -37,6 +38,18 @@ func viewAround(t *testing.T, kms ...float64) *view {
 	v.snapshot, v.serving = c.Snapshot(), v.listed
 	require.Empty(t, v.unsurrounded())
 	return v
+}
+
+func TestWhatWouldJoinMetrosAndLeaveTooFewIsRefused(t *testing.T) {
+	const refusal = `that would count "town1" as "town0", "town2" as "town0", which leaves too few metros for R`
+	between := verifierAt(4, 0)
+	assert.ErrorContains(t, viewAround(t, 20, 20, 20, 200).refuseJoiningMetros(version.Newest, between), refusal)
+	assert.NoError(t, viewAround(t, 20, 20, 200, 200).refuseJoiningMetros(version.Newest, between))
+
+	// The second adjoins the first and the third, which do not adjoin each other.
+	chain := viewAround(t, 15, 15, 15, 200)
+	assert.NoError(t, chain.refuseJoiningMetros(version.V4))
+	assert.ErrorContains(t, chain.refuseJoiningMetros(version.V5), refusal)
 }
 
 func TestAProposalIsWeighedByTheMetrosThatItWouldList(t *testing.T) {

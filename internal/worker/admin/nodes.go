@@ -45,7 +45,13 @@ func (s *service) invite(r *web.Request) (any, error) {
 		return nil, err
 	}
 	r.MendsLedger() // Any node may be needed for that, and only its join revokes the one before it.
-	return r.Change(func(tx *catalog.Tx) (any, error) { return enrol.Invite(tx, invitation) })
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		token, err := enrol.Invite(tx, invitation)
+		if err != nil {
+			return nil, err
+		}
+		return token, s.refuseJoiningMetros(tx.Snapshot(), tx.Version(), invitation.Node)
+	})
 }
 
 func (s *service) invitations(r *web.Request) (any, error) {

@@ -54,7 +54,8 @@ func (s *service) raiseVersion(r *web.Request) error {
 	if err := awaitSupport(r.Context(), s.takeCensus); err != nil {
 		return err
 	}
-	_, err := r.Begin(func(*catalog.Tx) error { return nil }) // This refuses a key that has been revoked meanwhile.
+	// This also refuses a key that has been revoked meanwhile.
+	_, err := r.Begin(func(tx *catalog.Tx) error { return s.refuseJoiningMetros(tx.Snapshot(), version.Newest) })
 	if err != nil {
 		return err
 	}

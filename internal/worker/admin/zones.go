@@ -75,6 +75,9 @@ func (s *service) editNode(r *web.Request) (any, error) {
 		if err == nil && enrol.Moves(old.Spec, spec) {
 			err = s.checkInterruption(r, tx, spec.Name)
 		}
+		if err == nil && enrol.Moves(old.Spec, spec) && !forced(r) {
+			err = s.refuseJoiningMetros(tx.Snapshot(), tx.Version(), spec)
+		}
 		return done{}, err
 	})
 }
