@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
@@ -28,6 +29,18 @@ func (r *Replica) towardsLeader(status consensus.Status) (next string, direct bo
 		}
 	}
 	return "", false
+}
+
+// relayedClock returns the time to tell a coordinator whose requests would go on to the named peer. A follower that is cut off
+// or behind may not have applied the last epoch, and challenges that were issued in its own would already have expired.
+func (r *Replica) relayedClock(own clock.Reading, next string) clock.Reading {
+	m := &r.measured
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if b := m.announcements[next]; b.value != nil && b.value.Clock.Epoch != own.Epoch {
+		own.Epoch, own.Ledger = b.value.Clock.Epoch, b.value.Clock.Ledger+time.Since(b.at)
+	}
+	return own
 }
 
 // answerRelayed passes a coordinator's request on towards the leader, or carries it out if this replica leads.
