@@ -49,7 +49,7 @@ func (l *connectionLimit) hold(conn net.Conn, pool *fair.Pool) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		raw = secure.NetConn() // A TLS goodbye would wait for a stalled peer.
 	}
-	holding := pool.Hold(web.Source(conn.RemoteAddr().String()), func() { _ = raw.Close() })
+	holding := pool.Hold(fair.Source(conn.RemoteAddr().String()), func() { _ = raw.Close() })
 	if l.holdings.Store(conn, heldConn{holding, pool}); !holding.Grow(1) {
 		_ = raw.Close()
 	}

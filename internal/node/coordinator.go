@@ -235,7 +235,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	go admin.KeepReplicas(ctx, admin.Config{Catalog: p.catalog, Registry: p.registry, Replicas: p.ledger, Log: n.Log})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Counts: checks.Counts, Losses: losses})
 	forwarded, _ := (&worker{node: n}).routes(p)
-	router.Forward(forwarded, s.listener.Addr(), s.secret, p.ledger)
+	router.Forward(forwarded, s.listener.Addr(), s.secret, p.ledger, n.room.forwarded())
 	return router
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/coordinator/queue"
-	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -29,7 +28,7 @@ func inTurns(listener net.Listener, secure *tls.Config, atOnce int) (net.Listene
 	nodesTurns := fair.NewTurns(fair.Limits{Each: 1, All: 1})
 	secure.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		conn := hello.Conn.(*turnConn)
-		owner := maphash.String(seed, web.Source(conn.RemoteAddr().String())) % handshakeOwners
+		owner := maphash.String(seed, fair.Source(conn.RemoteAddr().String())) % handshakeOwners
 		turns := turns
 		if identity.CallsAsNode(hello) {
 			turns = nodesTurns

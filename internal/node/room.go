@@ -38,9 +38,14 @@ func (r room) heap(role identity.Role) int64 {
 
 func (r room) workerHeap() int64 { return min(workerHeap, r.Memory/3) }
 
-// Callers get half of the files, and those of /metrics and /readyz a sixteenth. The rest are for the node's own files and peers.
+// maxForwarded bounds the memory of the requests that are with the worker.
+const maxForwarded = 8192
+
+// Callers get half of the files, their requests to the worker an eighth, and those of /metrics and /readyz a sixteenth.
+// Package identity gives an eighth to handshakes. The rest are for the node's own files and peers.
 func (r room) connections() int64    { return min(maxConnections, r.Files/4) }
 func (r room) streams() int64        { return r.Files / 4 }
+func (r room) forwarded() int64      { return min(maxForwarded, r.Files/8) }
 func (r room) opsConnections() int64 { return min(maxConnections, r.Files/16) }
 
 // fit is for a node that has its process to itself.

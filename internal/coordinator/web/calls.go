@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/protocol/quickjson"
@@ -130,7 +131,7 @@ func (r *Request) call(service Service, bodies [][]byte) ([]Answer, error) {
 		return nil, err
 	}
 	r.exchange.taken = true
-	return service.Await(Caller{Context: r.Context(), Tenant: r.Tenant, Address: Source(r.RemoteAddr)}, bodies)
+	return service.Await(Caller{Context: r.Context(), Tenant: r.Tenant, Address: fair.Source(r.RemoteAddr)}, bodies)
 }
 
 // An Answer is what a call got.

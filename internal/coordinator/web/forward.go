@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// maxForwarded bounds the requests that are with the worker. Each holds a socket and a few buffers here, and no more.
-	maxForwarded = 8192
 	// forwardTimeout is as long as the server lets any exchange last.
 	forwardTimeout = 2 * time.Minute
 
@@ -60,14 +58,16 @@ func takeMark(h http.Header) []byte {
 
 // Forward adds the routes of the worker, which listens at an address and wants a secret. It checks each request's API key,
 // and streams the rest. The router's own routes then run without turns, so they must be checks, the operator's or cheap.
-func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks KeptMarks) {
+// So many requests may be with the worker at once. Each holds a socket in both processes, and a few buffers here.
+func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks KeptMarks, most int64) {
 	rt.limits.turns = nil
-	open := fair.NewPool(maxForwarded * requestBytes)
+	open := fair.NewPool(most * requestBytes)
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return sockets.Default.Dial(ctx, netip.Addr{}, at.Network(), at.String())
 		},
-		MaxIdleConnsPerHost: maxOpen, IdleConnTimeout: time.Minute, ExpectContinueTimeout: forwardTimeout, DisableCompression: true,
+		MaxConnsPerHost: int(most), MaxIdleConnsPerHost: maxOpen, IdleConnTimeout: time.Minute,
+		ExpectContinueTimeout: forwardTimeout, DisableCompression: true,
 	}
 	forward := func(_ http.ResponseWriter, r *Request) (failure error) {
 		ctx, cancel := context.WithTimeout(r.Context(), forwardTimeout)

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger/entry"
@@ -62,12 +64,17 @@ type pair struct {
 
 func newPair(t *testing.T, mount func(worker *Router)) *pair {
 	t.Helper()
+	return newPairFor(t, 2*maxOpen, mount)
+}
+
+func newPairFor(t *testing.T, most int64, mount func(worker *Router)) *pair {
+	t.Helper()
 	store := catalogtest.New()
 	p := &pair{front: routerOn(t, store), worker: routerOn(t, store), frontMarks: &marks{own: "front"}, workerMarks: &marks{own: "worker"}}
 	mount(p.worker)
 	p.private = httptest.NewServer(p.worker.Forwarded("secret", p.workerMarks))
 	t.Cleanup(p.private.Close)
-	p.front.Forward(p.worker, p.private.Listener.Addr(), "secret", p.frontMarks)
+	p.front.Forward(p.worker, p.private.Listener.Addr(), "secret", p.frontMarks, most)
 	p.public = httptest.NewServer(p.front)
 	t.Cleanup(p.public.Close)
 	return p
@@ -96,7 +103,7 @@ func TestAForwardedRequestArrivesWholeAndItsChangeIsSeenByTheNextAsk(t *testing.
 			}
 			return r.Change(func(tx *catalog.Tx) (any, error) {
 				catalog.Tenants.Put(tx, "made", catalog.Tenant{})
-				return strings.Join([]string{r.Tenant, r.PathValue("name"), r.URL.RawQuery, string(body), Source(r.RemoteAddr)}, " "), nil
+				return strings.Join([]string{r.Tenant, r.PathValue("name"), r.URL.RawQuery, string(body), fair.Source(r.RemoteAddr)}, " "), nil
 			})
 		})
 	})
@@ -167,10 +174,40 @@ func TestAFullWorkerHoldsUpNoCheckAndItsReadsEndWithTheirCallers(t *testing.T) {
 	}
 }
 
+func TestNoMoreRequestsAreWithTheWorkerThanThereAreFilesFor(t *testing.T) {
+	const most = 8
+	var stalled, answered atomic.Int32
+	p := newPairFor(t, most, func(worker *Router) {
+		worker.Stream("GET /stall", Public, func(_ http.ResponseWriter, r *Request) error {
+			return r.Aside(func() error {
+				stalled.Add(1)
+				defer stalled.Add(-1)
+				<-r.Context().Done()
+				return r.Context().Err()
+			})
+		})
+		worker.JSON("GET /read", api.ScopeAudit, func(*Request) (any, error) { return "a page", nil })
+	})
+	callers, leave := context.WithCancel(t.Context())
+	defer leave()
+	for range 4 * most {
+		go func() {
+			call(callers, p.public, "", "GET /stall", nil)
+			answered.Add(1)
+		}()
+	}
+	require.Eventually(t, func() bool {
+		now := stalled.Load()
+		return now > 0 && now <= most && now+answered.Load() == 4*most
+	}, 30*time.Second, time.Millisecond)
+	_, text := call(t.Context(), p.public, "a", "GET /read", nil)
+	assert.Contains(t, text, "a page")
+}
+
 func TestATenantIsPacedOnTheRoutesThatStayBesideTheChecks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rt := newRouter(t)
-		rt.Forward(newRouter(t), nil, "", nil)
+		rt.Forward(newRouter(t), nil, "", nil, 1)
 		rt.JSON("GET /", AnyKey, func(*Request) (any, error) { return "done", nil })
 		timeFor := func(key string) time.Duration {
 			began := time.Now()

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -73,7 +72,8 @@ type exchange struct {
 	cancel  context.CancelFunc
 	holding *fair.Holding
 	owner   string
-	unread  int64   // what HTTP/2 may hold of its body
+	unread  int64 // what HTTP/2 may hold of its body
+	http1   bool
 	tenant  *tenant // nil unless it counts as open
 	sent    bool    // the route has streamed its answer
 	taken   bool    // a Service has its calls
@@ -105,15 +105,6 @@ func (e *exchange) holdFor(pool *fair.Pool, owner string) error {
 		return evicted()
 	}
 	return nil
-}
-
-// Source names the host at a network address, or for IPv6 its /64.
-func Source(address string) string {
-	host, _, _ := net.SplitHostPort(address)
-	if ip := net.ParseIP(host); ip != nil && ip.To4() == nil {
-		return ip.Mask(net.CIDRMask(64, 128)).String()
-	}
-	return host
 }
 
 func (e *exchange) evict() {
@@ -207,6 +198,9 @@ func (e *exchange) send(err error) {
 	}
 	if refusal := e.unlessEvicted(func() { e.sending = true }); refusal != nil {
 		err = refusal
+		if e.http1 { // The read that evict ended would cancel each later request on the connection, whoever's it is.
+			e.Header().Set("Connection", "close")
+		}
 	}
 	if err != nil {
 		e.answer = new(bytes.Buffer) // small, since no room is held for it

@@ -17,6 +17,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/protocol/calls"
@@ -236,7 +237,7 @@ func (s *stream) authorize() error {
 
 // newCaller returns the caller of the calls that need the key, or with nil of the others.
 func (s *stream) newCaller(key *Request) *Caller {
-	from := &Caller{Context: s.request.Context(), Address: Source(s.request.RemoteAddr), Flush: s.flush, refuseLate: s.refuseLate}
+	from := &Caller{Context: s.request.Context(), Address: fair.Source(s.request.RemoteAddr), Flush: s.flush, refuseLate: s.refuseLate}
 	if key != nil {
 		from.Tenant = key.Tenant
 	}

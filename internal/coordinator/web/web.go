@@ -152,7 +152,7 @@ func (rt *Router) add(pattern string, to route) {
 	rt.routes[pattern] = to.scope
 	rt.mux.HandleFunc(pattern, func(w http.ResponseWriter, plain *http.Request) {
 		ctx, cancel := context.WithCancel(plain.Context())
-		e := &exchange{limits: rt.limits, writer: w, cancel: cancel}
+		e := &exchange{limits: rt.limits, writer: w, cancel: cancel, http1: plain.ProtoMajor == 1}
 		if plain.ProtoMajor == 2 { // A length that is not known is -1.
 			e.unread = int64(min(uint64(plain.ContentLength), MaxUnreadBytes))
 		}
@@ -166,7 +166,7 @@ func (rt *Router) add(pattern string, to route) {
 }
 
 func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
-	if err := e.holdFor(to.pool, Source(plain.RemoteAddr)); err != nil {
+	if err := e.holdFor(to.pool, fair.Source(plain.RemoteAddr)); err != nil {
 		return err
 	}
 	r, err := rt.authorize(plain, to.scope)

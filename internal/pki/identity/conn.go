@@ -12,11 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/confine"
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/sockets"
 )
 
 const (
 	handshakeTimeout = 10 * time.Second
+	// mostStrangers bounds the memory of a listener's handshakes.
+	mostStrangers = 4096
 
 	// recheckEvery is how long a connection can outlast its peer's right to it.
 	recheckEvery = time.Second
@@ -72,18 +76,22 @@ func PeerOfState(state *tls.ConnectionState) (Peer, error) {
 
 // Listen accepts mutual TLS connections from nodes with an allowed role. Each
 // is a *tls.Conn whose handshake runs on first use.
+//
+// Until a connection has shown a certificate, it is a stranger's. Those may have an eighth of the process's files,
+// which is enough for all verifiers at once. Beyond that, the address with the most loses its oldest.
 func (id *Identity) Listen(addr string, allow ...Role) (net.Listener, error) {
 	inner, err := sockets.Default.Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	return &listener{Listener: inner, id: id, allow: allow}, nil
+	return &listener{Listener: inner, id: id, allow: allow, strangers: fair.NewPool(min(mostStrangers, confine.Room().Files/8))}, nil
 }
 
 type listener struct {
 	net.Listener
-	id    *Identity
-	allow []Role
+	id        *Identity
+	allow     []Role
+	strangers *fair.Pool
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -91,8 +99,15 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &watchedConn{Conn: raw, id: l.id}
-	return tls.Server(conn, l.id.mutualTLS(l.allow, conn.watch)), nil
+	place := l.strangers.Hold(fair.Source(raw.RemoteAddr().String()), func() { _ = raw.Close() })
+	if !place.Grow(1) {
+		_ = raw.Close() // Its handshake fails.
+	}
+	conn := &watchedConn{Conn: raw, id: l.id, place: place}
+	return tls.Server(conn, l.id.mutualTLS(l.allow, func(peer Peer) {
+		place.Release()
+		conn.watch(peer)
+	})), nil
 }
 
 // Dial connects over mutual TLS to a node that has the wanted role.
@@ -215,6 +230,8 @@ type watchedConn struct {
 	net.Conn
 	id     *Identity
 	closed atomic.Bool
+	// place is among a listener's strangers. One that was dialled has none.
+	place *fair.Holding
 
 	gathering gathering
 }
@@ -242,5 +259,8 @@ func (c *watchedConn) NetConn() net.Conn { return c.Conn }
 
 func (c *watchedConn) Close() error {
 	c.closed.Store(true)
+	if c.place != nil {
+		c.place.Release()
+	}
 	return c.Conn.Close()
 }
