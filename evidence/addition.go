@@ -42,6 +42,7 @@ func (f *exportFile) beginAddition(own tail, inLog func(place) error) (tail, err
 	}
 	if f.to = part; bytes.Equal(opening, wanted) {
 		if t, err := readTail(part, int64(len(wanted))); err == nil && t.last.seq != 0 && inLog(t.last) == nil {
+			f.addedEarlier = t.size
 			return t, nil
 		}
 	}

@@ -48,7 +48,15 @@ type Span struct {
 // Export writes a tenant's verdicts to the file at path, with all that Verify needs. If the file
 // holds an earlier export with the same options, whole or interrupted, it adds what is missing.
 // What it adds to a whole export waits in path+".part" until it is signed. A second run on the same file is refused meanwhile.
-func Export(ctx context.Context, service *client.Client, path string, options ExportOptions) (_ Span, err error) {
+func Export(ctx context.Context, service *client.Client, path string, options ExportOptions) (Span, error) {
+	span, err := exportOnce(ctx, service, path, options)
+	if errors.Is(err, errAdditionDropped) {
+		return exportOnce(ctx, service, path, options)
+	}
+	return span, err
+}
+
+func exportOnce(ctx context.Context, service *client.Client, path string, options ExportOptions) (_ Span, err error) {
 	file, err := openExport(path)
 	if err != nil {
 		return Span{}, err

@@ -135,11 +135,15 @@ func TestAFileHasEveryKeyThatSignedWhileItWasRead(t *testing.T) {
 
 	whole := read(t, path)
 	s.bet("alice", "alice")
+	s.redact(2)
 	rotateAtFirstPage(true)
 	_, err = evidence.Export(t.Context(), s.client(), path, evidence.ExportOptions{})
 	require.ErrorContains(t, err, "no longer lists")
 	require.Equal(t, whole, read(t, path))
+	require.Contains(t, string(read(t, path+".part")), `{"key":`)
+	s.requireWhole(path) // It must not go on with what the revoked key signed.
 
+	whole = read(t, path)
 	keys = keys.Clone()
 	require.NoError(t, keys.Find(redactor).Revoke())
 	require.NoError(t, s.ring.Set(keys))

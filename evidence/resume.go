@@ -21,6 +21,8 @@ type exportFile struct {
 	to *os.File
 	// earlier is how the file ended before this run.
 	earlier tail
+	// addedEarlier is how much of the addition is from earlier runs.
+	addedEarlier int64
 }
 
 // openExport also finishes an earlier run that was stopped while it was joining its addition to the file.
@@ -71,24 +73,41 @@ func (f *exportFile) resume(first *start, asked uint64, inLog func(place) error)
 	return t.last, cut(f.to, t.size)
 }
 
+// errAdditionDropped means that the next run begins the addition again, under the keys that are listed now.
+var errAdditionDropped = errors.New("an interrupted run had added redactions under a key that has been revoked: try again")
+
 // checkEarlierKeys fails if an earlier run wrote redactions under a key that has since been revoked, as Verify would.
 // It reads a whole file through only if one of the keys at its end has gone.
 func (f *exportFile) checkEarlierKeys(current []api.JWK) error {
 	revoked := func(key api.JWK) bool { return !listsKey(current, key.ID) }
-	if f.earlier.ended && !slices.ContainsFunc(f.earlier.keys, revoked) {
-		return nil
+	if !f.earlier.ended || slices.ContainsFunc(f.earlier.keys, revoked) {
+		key, err := findKey(f.File, f.earlier.size, revoked)
+		if err != nil {
+			return err
+		} else if key != nil {
+			return fmt.Errorf("%s has redactions that the key %.40q signed, which has been revoked: keep it as it is, and export to a new file", f.Name(), key.ID)
+		}
 	}
-	lines := bufio.NewScanner(io.NewSectionReader(f.File, 0, f.earlier.size))
+	key, err := findKey(f.to, f.addedEarlier, revoked)
+	if key != nil {
+		return errors.Join(errAdditionDropped, f.to.Truncate(0))
+	}
+	return err
+}
+
+// findKey returns the first key in the start of a file for which wanted is true, or nil.
+func findKey(file *os.File, size int64, wanted func(api.JWK) bool) (*api.JWK, error) {
+	lines := bufio.NewScanner(io.NewSectionReader(file, 0, size))
 	lines.Buffer(make([]byte, 1<<20), maxLineBytes)
 	for lines.Scan() {
 		if !bytes.HasPrefix(lines.Bytes(), []byte(`{"key":`)) {
 			continue
 		}
-		if l, err := parseLine(lines.Bytes()); err == nil && l.Key != nil && revoked(*l.Key) {
-			return fmt.Errorf("%s has redactions that the key %.40q signed, which has been revoked: keep it as it is, and export to a new file", f.Name(), l.Key.ID)
+		if l, err := parseLine(lines.Bytes()); err == nil && l.Key != nil && wanted(*l.Key) {
+			return l.Key, nil
 		}
 	}
-	return lines.Err()
+	return nil, lines.Err()
 }
 
 // finish makes all that was written durable, and joins an addition to the file if that has its signed end.
