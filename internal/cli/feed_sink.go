@@ -48,12 +48,7 @@ func (s feedSink) passOn(cmd *cobra.Command, lines *bytes.Buffer) error {
 		return nil
 	}
 	if len(s.command) > 0 {
-		child := exec.CommandContext(cmd.Context(), s.command[0], s.command[1:]...)
-		child.Stdin, child.Stdout, child.Stderr = lines, cmd.OutOrStdout(), cmd.ErrOrStderr()
-		if runtime.GOOS != "windows" { // It has no way to pass a lock on.
-			child.ExtraFiles = []*os.File{s.lock}
-		}
-		return child.Run()
+		return s.runCommand(cmd, lines)
 	}
 	before, err := os.Stdout.Stat()
 	if err != nil || !before.Mode().IsRegular() {
@@ -70,6 +65,31 @@ func (s feedSink) passOn(cmd *cobra.Command, lines *bytes.Buffer) error {
 		return errors.Join(err, seekErr, os.Stdout.Truncate(before.Size()))
 	}
 	return os.Stdout.Sync()
+}
+
+// runCommand gives the command a finished file. If this process were killed, the end of a pipe would pass for the page's, in the
+// middle of a line. For the same reason a command that has begun is left to finish when this process is told to stop.
+func (s feedSink) runCommand(cmd *cobra.Command, lines *bytes.Buffer) error {
+	name := s.lock.Name() + ".page"
+	defer os.Remove(name) // Windows cannot remove a file that is open.
+	if err := os.WriteFile(name, lines.Bytes(), 0o600); err != nil {
+		return err
+	}
+	page, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer page.Close()
+	child := exec.CommandContext(cmd.Context(), s.command[0], s.command[1:]...)
+	child.Stdin, child.Stdout, child.Stderr = page, cmd.OutOrStdout(), cmd.ErrOrStderr()
+	child.Cancel, child.WaitDelay = nil, feedLockPatience
+	if runtime.GOOS != "windows" { // It has no way to pass a lock on.
+		child.ExtraFiles = []*os.File{s.lock}
+		if err := os.Remove(name); err != nil { // No crash then leaves verdicts where no erasure reaches them.
+			return err
+		}
+	}
+	return child.Run()
 }
 
 // outputEndsMidLine reports whether a crash has left a torn line in the output, a file of that size. A shell opens it
