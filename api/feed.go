@@ -41,7 +41,7 @@ type FeedErasure struct {
 	SubjectRef string    `json:"subject_ref"`
 	UpTo       uint64    `json:"up_to"`
 	At         time.Time `json:"at"`
-	// LostUpTo and KeptFromMs extend an erasure under a least age to verdicts that a recovery has lost, which the reader may have.
+	// LostUpTo and KeptFromMs extend an erasure under a least age to verdicts that have expired or that a recovery has lost, which the reader may have.
 	LostUpTo   uint64 `json:"lost_up_to,omitzero"`
 	KeptFromMs int64  `json:"kept_from_ms,omitzero"`
 }

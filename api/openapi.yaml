@@ -2698,7 +2698,7 @@ components:
         subject_ref: {type: string, description: 'A keyed hash, so it names the subject only to a reader who has had one of their verdicts.'}
         up_to: {type: integer, format: int64, minimum: 0}
         at: {type: string, format: date-time}
-        lost_up_to: {type: integer, format: int64, minimum: 0, description: 'Set under a least age, if a recovery has lost verdicts that the reader may have.'}
+        lost_up_to: {type: integer, format: int64, minimum: 0, description: 'Set under a least age, if verdicts that the reader may have are expired, or were lost in a recovery.'}
         kept_from_ms: {type: integer, format: int64}
     FleetJoin:
       description: An agent's request to enrol its key. It is safe to repeat.

@@ -35,7 +35,7 @@ type Removal struct {
 	// KeptFromMs is set by a least age or a retention period. It ends the removal among the verdicts that are set aside, which have no numbers.
 	KeptFromMs int64 `json:"kept_from_ms,omitzero"`
 	// LostUpTo extends an erasure under a least age to higher numbers, as far as their verdicts are from before KeptFromMs.
-	// A recovery had lost those, and a later restore may bring them back.
+	// Those had expired, or a recovery had lost them. A reader of the feed may have them, and a later restore may bring them back.
 	LostUpTo uint64 `json:"lost_up_to,omitzero"`
 	// Chain is that of an expiry's last verdict.
 	Chain [32]byte `json:"chain,omitzero"`

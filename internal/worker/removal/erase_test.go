@@ -274,3 +274,18 @@ func TestAnErasureCoversTheVerdictsThatARestoreLost(t *testing.T) {
 		require.Equal(t, upTo, erasure.UpTo)
 	}
 }
+
+func TestAnErasureUnderALeastAgeCoversTheExpiredVerdictsThatAreOldEnough(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	expired := r.save(t, "alice")
+	time.Sleep(5 * time.Millisecond)
+	young := r.save(t, "bob")
+	require.NoError(t, r.service.expire(t.Context(), "north", dueAt(time.UnixMilli(young.TimeMs))))
+	for keptFromMs, covered := range map[int64]bool{young.TimeMs: true, expired.TimeMs: false} {
+		erasure, err := r.service.cover(t.Context(), "north", "alice", 1, time.UnixMilli(keptFromMs).Add(day))
+		require.NoError(t, err)
+		require.Equal(t, covered, erasure.Covers(expired.Seq, expired.TimeMs))
+		require.False(t, erasure.Covers(young.Seq, young.TimeMs))
+	}
+}
