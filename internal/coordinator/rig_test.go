@@ -186,6 +186,7 @@ type fakeVerifier struct {
 	refusing bool        // half of its provers
 	gone     atomic.Bool // as down, for a test in which Status is polled
 	health   api.Discard
+	disputed bool // its loss of time
 	lag      time.Duration
 }
 
@@ -199,6 +200,8 @@ func (v *fakeVerifier) Status() (beat.Status, bool) {
 }
 func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)      { return v.busy, !v.down }
 func (v *fakeVerifier) Fault(uint64, time.Duration) api.Discard { return v.health }
+
+func (v *fakeVerifier) LossInDispute(time.Duration) bool { return v.disputed }
 
 func (v *fakeVerifier) Lag() time.Duration { return v.lag }
 

@@ -118,7 +118,23 @@ func (c *Coordinator) takeNews(p *pending, news *roster.Attendance) (bool, error
 	if voided && err == nil {
 		err = c.judge(p)
 	}
+	if err == nil && p.restsOnDisputedLoss() {
+		err = web.Unavailable("this coordinator is still finding out whether a verifier's clock has lost time, or its own has gained")
+	}
 	return true, err
+}
+
+// restsOnDisputedLoss reports whether a judged check may be inconclusive only because this coordinator's clock is fast.
+func (g *gathered) restsOnDisputedLoss() bool {
+	if g.Record.Judgement.Outcome != api.Inconclusive {
+		return false
+	}
+	for i, pick := range g.Record.Challenge.Picks {
+		if g.Record.Measurements[i].Health == api.DiscardClockJumped && g.listings[i].member.LossInDispute(pick.Clock) {
+			return true
+		}
+	}
+	return false
 }
 
 // doWithoutLate leaves out the late verifiers' reports, if p is CONFIRMED both with and without them. It reports whether it has.

@@ -68,6 +68,18 @@ func TestACoordinatorOnWhichMostClocksLoseLeavesTheVerdictToAnother(t *testing.T
 	})
 }
 
+func TestALossThatMayBeTheCoordinatorsGainSpendsNoChallenge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission, anchor := r.measure(), r.roster.verifiers["den-1"]
+		anchor.health, anchor.disputed = api.DiscardClockJumped, true
+		r.requireUnavailable(submission)
+		require.Zero(t, r.ledger.proposals.Load())
+		anchor.disputed = false
+		require.Equal(t, api.Inconclusive, r.submit(submission).Outcome)
+	})
+}
+
 func TestASlowRollCallUsesUpOnlyItsOwnSubmissionsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)

@@ -118,7 +118,7 @@ func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credenti
 		return background(ctx, func(ctx context.Context) {
 			beat.Send(ctx, beat.Config{
 				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Urgent: cell.Stalled(),
-				Probe: obeying(cell), Notes: notes, Log: n.Log,
+				Void: cell.Void, Probe: obeying(cell), Notes: notes, Log: n.Log,
 			})
 		})
 	}

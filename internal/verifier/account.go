@@ -37,7 +37,8 @@ type account struct {
 	awakeUntil     time.Duration // after that it is beat.Status.Resting
 	resting        bool          // as the last beat said
 	stopping       bool
-	begun, refused uint64 // as beats tell them
+	voidUntil      time.Duration // one of its coordinators has seen the clock lose time before then
+	begun, refused uint64        // as beats tell them
 	share          *share
 
 	open     map[wire.ChallengeID]*exchange
@@ -97,6 +98,18 @@ func (e *engine) leave(a *account) {
 	e.load.shares = slices.DeleteFunc(e.load.shares, func(other *share) bool { return other == a.share })
 }
 
+// void counts a loss of time as a stall, but only for the cell whose coordinator saw it.
+func (e *engine) void(a *account, until time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	a.voidUntil = max(a.voidUntil, min(until, e.now))
+}
+
+// stalledUntil is beat.Status.StalledUntil.
+func (e *engine) stalledUntil(a *account) time.Duration {
+	return max(e.watch.stalledUntil, a.voidUntil)
+}
+
 // status looks at the clocks first, so that the beat after a stall tells of it.
 func (e *engine) status(a *account) beat.Status {
 	e.mu.Lock()
@@ -106,7 +119,7 @@ func (e *engine) status(a *account) beat.Status {
 	e.untold.Store(slices.ContainsFunc(e.accounts, func(other *account) bool { return other.untold }))
 	status := beat.Status{
 		Run: a.run, PassKey: a.passKey, Key: a.signer.Public(),
-		Clock: e.now, StalledUntil: e.watch.stalledUntil,
+		Clock: e.now, StalledUntil: e.stalledUntil(a),
 		Busy: e.load.steadyBusy(a.share), Exchanges: a.begun, Refused: a.refused,
 		Stopping: a.stopping, Unstamped: e.counts.stamps.missing(e.unfiltered),
 	}

@@ -45,6 +45,9 @@ func (c *Cell) Status() beat.Status {
 // that was about to leave as the stall began says nothing of it.
 func (c *Cell) Stalled() <-chan struct{} { return c.account.stalled }
 
+// Void has the cell's coordinators discard the reports of exchanges that began before its clock read until.
+func (c *Cell) Void(until time.Duration) { c.verifier.engine.void(c.account, until) }
+
 // StayAwake has it beat at once if it is resting, and rest no more.
 func (c *Cell) StayAwake() {
 	e := c.verifier.engine

@@ -20,7 +20,7 @@ func (e *engine) answerRollCall(d *stamp.Datagram, out *outbox) bool {
 		return false
 	}
 	a := e.accounts[caller]
-	status := beat.Status{Clock: e.now, StalledUntil: e.watch.stalledUntil, Busy: e.load.steadyBusy(a.share)}
+	status := beat.Status{Clock: e.now, StalledUntil: e.stalledUntil(a), Busy: e.load.steadyBusy(a.share)}
 	e.checkTick(&status)
 	p.Kind = wire.KindPresent
 	p.StalledUntil = status.StalledUntil

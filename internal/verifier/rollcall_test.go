@@ -67,3 +67,22 @@ func TestATimedAnswerHasTheClockFromAfterItsCall(t *testing.T) {
 	require.GreaterOrEqual(t, answer.Clock, before)
 	require.LessOrEqual(t, answer.Clock, r.Clock().After)
 }
+
+func TestALossThatOneCoordinatorSawIsToldToAllOfItsCell(t *testing.T) {
+	r := newRig(t)
+	other := r.engine.join("other", r.account.signer)
+	r.Pass(time.Second)
+	seen := r.engine.status(r.account).Clock + 1
+	r.run(10 * ms)
+	r.engine.status(r.account)
+	r.engine.void(r.account, seen)
+
+	answer, _ := r.rollCall(r.account.rollKey, wire.RollPacket{Kind: wire.KindRollCall})
+	require.Equal(t, seen, answer.StalledUntil)
+	require.Equal(t, seen, r.engine.status(r.account).StalledUntil)
+	require.Less(t, r.engine.status(other).StalledUntil, seen)
+
+	r.engine.void(r.account, time.Hour)
+	status := r.engine.status(r.account)
+	require.LessOrEqual(t, status.StalledUntil, status.Clock, "no call voids the future")
+}

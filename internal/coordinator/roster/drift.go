@@ -175,6 +175,7 @@ func (r *Roster) compareClocks(now time.Duration) {
 	if now >= r.windowEnds[0] || r.call != nil { // What was lost during a stall must count before the roster is ready.
 		r.weighLosses()
 	}
+	r.settleSightings(now)
 	for i, s := range scales {
 		if now >= r.windowEnds[i] {
 			r.windowEnds[i] = now + s.window

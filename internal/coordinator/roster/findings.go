@@ -58,8 +58,8 @@ func (r *Roster) findings(now time.Duration) (all []finding) {
 	}
 	for _, m := range r.members {
 		v := m.view.Load()
-		f := finding{m.name, v.Run, v.lostUntil, v.slowUntil, v.slow}
-		if until := max(v.lostUntil, v.slowUntil); v.slow {
+		f := finding{m.name, v.Run, v.lostUntil, max(v.slowUntil, v.sightedUntil), v.slow}
+		if until := max(f.lostUntil, f.slowUntil); v.slow {
 			all = slices.Insert(all, 0, f) // never cut off
 		} else if until > 0 && until+findingLife > v.Clock+now-v.heardAt {
 			all = append(all, f)

@@ -9,20 +9,24 @@ import (
 )
 
 // ErrClocks is why a roster doubts every round trip.
-var ErrClocks = errors.New("most verifiers' clocks run slow, which would shorten round trips, or else this coordinator's runs fast: " +
-	"check its clock source if the other coordinators are ready, and the verifiers' if none is")
+var ErrClocks = errors.New("most verifiers' clocks run slow, which would shorten round trips, or else this coordinator's runs fast, " +
+	"or the reverse: check its clock source if the other coordinators are ready, and the verifiers' if none is")
 
 // A fleetClock follows the median of the sentinels' clocks against the coordinator's own. If the median falls behind, one
 // coordinator cannot tell which end is wrong, so it doubts every round trip. Each decides alone: one whose own clock is fast
 // leaves the work to the others, and slow verifiers stop them all.
 //
+// It also doubts them once calls have proven that most clocks gain on its own. If that is the wrong one, it would hide the
+// losses of any verifier that is as slow.
+//
 // A queue that grows on the coordinator's own link or cores also makes every beat later. But that lengthens the answers to
 // its calls as much, which no clock does, so their growth is taken off. Roll calls may be too few for that, and a doubt ends them.
 // So for some windows after any rise, it calls the sentinels itself.
 type fleetClock struct {
-	// These are guarded by roster.mu. A median that gains only lengthens round trips, so gaining is only logged.
-	losing  gauges
-	gaining gauge
+	// These are guarded by roster.mu.
+	losing gauges
+	// outrun says that most clocks are proven to gain.
+	outrun bool
 	// proven says that most brackets are losing, and accused that another coordinator's are and this one cannot yet tell.
 	proven, accused bool
 	// callUntil is when it stops calling, on the roster's clock.
@@ -69,14 +73,6 @@ func (r *Roster) compareFleet(i int, steps []step) {
 	if i == 0 && now < f.callUntil {
 		r.callSentinels(now)
 	}
-
-	if i == len(scales)-1 {
-		gained := f.gaining.slow
-		f.gaining.count(max(0, -drift)*window, limit, 0)
-		if f.gaining.slow && !gained {
-			r.cfg.Log.Error("either this coordinator's clock runs slow, or most verifiers' run fast", "verifiers_gain_percent", -100*drift)
-		}
-	}
 }
 
 // mostReach returns the greatest value that over half of the steps have or exceed.
@@ -99,7 +95,7 @@ func (r *Roster) adoptDoubt() {
 // noteFleetClock publishes a change in what is known of most clocks.
 func (r *Roster) noteFleetClock(details ...any) {
 	f := &r.fleetClock
-	switch losing, doubted := f.losing.slow() || f.proven || f.accused, f.doubtedUntil.Load() == never; {
+	switch losing, doubted := f.losing.slow() || f.proven || f.accused || f.outrun, f.doubtedUntil.Load() == never; {
 	case losing && !doubted:
 		f.doubtedUntil.Store(never)
 		r.cfg.Log.Error("refusing checks, since "+ErrClocks.Error(), details...)

@@ -26,21 +26,6 @@ func TestKnownClocksThatAreSlowWithTheCoordinatorsAreNotFound(t *testing.T) {
 	knowntest.Fails(t, "loss-within-a-round-trip", func(t require.TestingT) { require.False(t, w.countsASlowClock()) })
 }
 
-func TestKnownACoordinatorWhoseClockTurnsFastVoidsAnHonestReport(t *testing.T) {
-	w := newWorld(t, 5, 0)
-	w.calling = true
-	w.blameNobody(time.Minute)
-	honest := w.machines[0].fake
-	lease := w.lease(honest)
-	w.blameNobody(time.Second)
-	require.Empty(t, honest.since(lease))
-
-	w.fast = 0.07
-	w.until(time.Minute, func() bool { return w.inDoubt() || honest.since(lease) != "" })
-	require.False(t, w.inDoubt(), "it has not stepped aside yet")
-	knowntest.Fails(t, "slow-clock-before-found", func(t require.TestingT) { require.Empty(t, honest.since(lease)) })
-}
-
 // The replicas' time is right, and a date that NoLater refuses gives every check retry-later.
 func TestKnownAMinorityOfWrongClocksSetsTheDateWhileTheOthersAreDown(t *testing.T) {
 	refusal := func(r *rig, behind, down int) error {

@@ -21,37 +21,45 @@ type Losses struct {
 }
 
 // countClocks counts the sentinels that are present, and those of them that pass a test. The caller holds r.mu.
-func (r *Roster) countClocks(test func(*bracket) bool) (passed, present int) {
+func (r *Roster) countClocks(test func(*Member) bool) (passed, present int) {
 	for _, m := range r.sentinels {
 		if !m.view.Load().present {
 			continue
 		}
 		present++
-		if test(&m.bracket) {
+		if test(m) {
 			passed++
 		}
 	}
 	return passed, present
 }
 
+// witnessed reports whether at least half of the clocks pass a test. The caller holds r.mu.
+func (r *Roster) witnessed(test func(*bracket) bool) bool {
+	witnesses, present := r.countClocks(func(m *Member) bool { return test(&m.bracket) })
+	return witnesses > 0 && 2*witnesses >= present
+}
+
 // weighLosses says who is at fault for each clock that is losing. The caller holds r.mu.
 func (r *Roster) weighLosses() {
 	now := r.raw()
-	losing, present := r.countClocks(func(b *bracket) bool { return b.losing })
-	clean, _ := r.countClocks(func(b *bracket) bool { return b.cleanFor(ownEvidence, now) })
+	losing, present := r.countClocks(func(m *Member) bool { return m.bracket.losing })
+	gaining, _ := r.countClocks(func(m *Member) bool { return m.gains.losing })
+	clean, _ := r.countClocks(func(m *Member) bool { return m.bracket.cleanFor(ownEvidence, now) })
 	if present > 0 {
 		r.fleetClock.proven = 2*losing > present
+		r.fleetClock.outrun = 2*gaining > present
 	}
 	r.fleetClock.accused = r.heeded.Fleet && 2*clean <= present
-	r.noteFleetClock("verifiers_proven_slow", losing, "by_another_account", r.fleetClock.accused)
+	r.noteFleetClock("verifiers_proven_slow", losing, "verifiers_proven_fast", gaining, "by_another_account", r.fleetClock.accused)
 
 	for _, m := range r.members {
+		m.bracket.steady = m.gauges.slow()
 		switch {
 		case !m.bracket.losing:
 			m.provenSlow = false
 		case !m.provenSlow:
-			witnesses, _ := r.countClocks(func(b *bracket) bool { return b.keptPaceAfter(m.bracket.losingSince) })
-			m.provenSlow = witnesses > 0 && 2*witnesses >= present
+			m.provenSlow = r.witnessed(func(b *bracket) bool { return b.keptPaceAfter(m.bracket.losingSince) })
 		}
 		r.noteClock(m, "proven_here", m.provenSlow)
 	}
@@ -87,7 +95,7 @@ func (r *Roster) KeepsTime(verifier string) bool {
 	m := r.Member(verifier)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !m.bracket.losing && !m.gauges.slow() && m.bracket.cleanFor(firstHold, r.raw())
+	return !m.bracket.losing && !m.bracket.mayBeCreeping() && !m.gauges.slow() && m.bracket.cleanFor(firstHold, r.raw())
 }
 
 // slow reports whether anything is known against the member's clock. The caller holds roster.mu.

@@ -77,6 +77,8 @@ func TestNoRouteProvesALoss(t *testing.T) {
 		}
 		for _, m := range w.machines {
 			require.Zero(t, m.bracket.proofs, seed)
+			require.Zero(t, m.gains.proofs, seed)
+			require.Zero(t, m.view.Load().sightedUntil, seed)
 		}
 	}
 }
@@ -106,4 +108,56 @@ func TestAnotherCoordinatorsProofIsHeeded(t *testing.T) {
 
 	r.Heed(Losses{})
 	require.True(t, r.fleet[1].pickable())
+}
+
+// standStill has machines' clocks lose so much at once.
+func standStill(machines []*machine, loss time.Duration) {
+	for _, m := range machines {
+		m.own -= loss
+		m.due -= loss
+	}
+}
+
+func TestSpellsThatNoRollCallSeesAreFound(t *testing.T) {
+	for _, c := range []struct{ path, loss, every, within time.Duration }{
+		{30 * ms, 30 * ms, 9 * time.Second, 45 * time.Second},
+		{30 * ms, 60 * ms, 18 * time.Second, 45 * time.Second},
+		{30 * ms, 21 * ms, 7 * time.Second, time.Minute},
+		{75 * ms, 120 * ms, 36 * time.Second, 80 * time.Second},
+	} {
+		w := newWorld(t, 5, 2*ms)
+		w.calling = true
+		for _, m := range w.machines {
+			m.path = c.path
+		}
+		w.blameNobody(time.Minute)
+		faulty, began := w.machines[:2], w.time
+		counts := func() bool {
+			if (w.time-began)%c.every == 0 {
+				standStill(faulty, c.loss)
+			}
+			return w.time-began > c.within && (faulty[0].pickable() || faulty[1].pickable() || w.KeepsTime("v0"))
+		}
+		require.Equal(t, 10*time.Minute, w.until(10*time.Minute, counts), "%+v", c)
+		require.Equal(t, []string{"v0", "v1"}, w.Proven(2*time.Minute).Verifiers)
+		require.True(t, w.machines[2].pickable())
+		require.Less(t, w.until(3*time.Minute, faulty[0].pickable), 3*time.Minute, "a fixed clock serves again")
+	}
+}
+
+func TestACoordinatorThatMostVerifiersGainOnStepsAside(t *testing.T) {
+	for _, calling := range []bool{false, true} {
+		w := newWorld(t, 5, 2*ms).near(30 * ms)
+		w.calling = calling
+		w.fast, w.machines[0].slow, w.machines[1].slow = -0.07, 0.07, 0.07
+		require.Less(t, w.until(30*time.Second, w.inDoubt), 30*time.Second)
+		require.Equal(t, 5*time.Minute, w.until(5*time.Minute, w.countsASlowClock))
+		require.Zero(t, w.Proven(time.Hour), "it stops no other coordinator")
+	}
+}
+
+func TestAMinorityOfFastClocksStopsNoCoordinator(t *testing.T) {
+	w := newWorld(t, 5, 2*ms)
+	w.machines[0].slow, w.machines[1].slow = -0.07, -0.07
+	require.Equal(t, 5*time.Minute, w.until(5*time.Minute, w.inDoubt))
 }

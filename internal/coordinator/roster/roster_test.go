@@ -34,6 +34,7 @@ type fake struct {
 	born   time.Duration // on the rig's clock
 	stream *stream
 	round  uint64
+	voided time.Duration // the latest Call.VoidUntil
 	silent bool
 	wrong  time.Duration // its wall clock's error
 }
@@ -84,7 +85,9 @@ func (r *rig) beat(f *fake) {
 func (f *fake) readCalls() (newRound bool) {
 	last := f.round
 	for len(f.stream.outbox) > 0 {
-		f.round = (<-f.stream.outbox).(beat.Call).Round
+		call := (<-f.stream.outbox).(beat.Call)
+		f.round = call.Round
+		f.voided = max(f.voided, call.VoidUntil)
 	}
 	return f.round != last
 }

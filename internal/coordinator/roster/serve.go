@@ -39,11 +39,12 @@ type stream struct {
 	carrier witness.Carrier
 
 	// Guarded by roster.mu.
-	round   time.Duration    // of its last call
-	callDue time.Duration    // on the verifier's clock
-	notes   witness.Versions // the versions that it has been sent
-	mayRest bool             // as of its last beat
-	waiting map[wire.ChallengeID]chan []byte
+	round     time.Duration    // of its last call
+	callDue   time.Duration    // on the verifier's clock
+	notes     witness.Versions // the versions that it has been sent
+	mayRest   bool             // as of its last beat
+	voidUntil time.Duration    // its member's sightings.settledUntil
+	waiting   map[wire.ChallengeID]chan []byte
 }
 
 // post queues a message unless the verifier has stopped reading.
@@ -180,6 +181,8 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		v.adopt(m.hearsay.finding)
 		m.gauges.restart()
 		m.bracket.restart()
+		m.gains.restart()
+		m.sightings = sightings{}
 		m.lag, m.gap = lag{}, gap{}
 		if !r.wasReady { // The time before a start is a gap too.
 			v.missed, r.ask = true, nil
@@ -215,8 +218,8 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.ranAtBeat = r.ran
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
-	if m.bracket.hear(heardAt, b.Clock, m.timeAnswer(heardAt, b.Clock, called, now), m.Lag()) {
-		v.slowUntil = max(v.slowUntil, b.Clock)
+	if m.hearClock(heardAt, b.Clock, m.timeAnswer(heardAt, b.Clock, called, now)) {
+		v.sightedUntil = max(v.sightedUntil, b.Clock)
 	}
 	v.lostUntil = max(v.lostUntil, b.CutUntil)
 	m.lag.answer(called, now)
@@ -227,6 +230,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	if m.view.Store(&v); v.present {
 		r.answer(m, called, now)
 	}
+	s.voidUntil = m.sightings.settledUntil
 	s.mayRest = !m.sentinel && len(r.sentinels) >= sentinels
 	switch {
 	case s.round == 0 || called == s.round && (!v.present || r.call != nil && called < r.graceBegan):

@@ -88,7 +88,13 @@ type Call struct {
 	Coordinators []string        // where every coordinator takes beats
 	Version      version.Cluster // the active one
 	MayRest      bool            // never set before cluster version 2
+	// VoidUntil, if set, says that the verifier's clock has lost time before it read so much. The verifier counts that as a
+	// stall, so that every coordinator hears of it. It needs SharedLosses.
+	VoidUntil time.Duration
 }
+
+// SharedLosses is the feature of Call.VoidUntil.
+var SharedLosses = version.Since(version.V5, "a clock's losses binding every coordinator")
 
 // Relay carries a coordinator's note to another. All come before a stream's first beat, and marks also later.
 type Relay struct{ Note []byte }
@@ -146,6 +152,9 @@ const roundMarks = 1<<63 | 1<<62
 // roundMayRest is set in a call's round for Call.MayRest.
 const roundMayRest = 1 << 61
 
+// roundVoids is set in a call's round if Call.VoidUntil follows that.
+const roundVoids = 1 << 60
+
 // The flags of a beat.
 const (
 	flagStopping = 1 << iota
@@ -201,7 +210,12 @@ func (m Call) build(b *cryptobyte.Builder) {
 	if m.MayRest {
 		m.Round |= roundMayRest
 	}
-	b.AddUint64(m.Round | roundMarks)
+	if m.VoidUntil > 0 {
+		b.AddUint64(m.Round | roundMarks | roundVoids)
+		b.AddUint64(uint64(m.VoidUntil))
+	} else {
+		b.AddUint64(m.Round | roundMarks)
+	}
 	for _, note := range m.Notes {
 		addField(b, note)
 	}
@@ -215,7 +229,10 @@ func (m *Call) parse(s *cryptobyte.String) bool {
 		return false
 	}
 	m.MayRest = m.Round&roundMayRest != 0
-	m.Round &^= roundMarks | roundMayRest
+	if m.Round&roundVoids != 0 && (!readDuration(s, &m.VoidUntil) || m.VoidUntil == 0) {
+		return false
+	}
+	m.Round &^= roundMarks | roundMayRest | roundVoids
 	for topic := range m.Notes {
 		if !readField(s, &m.Notes[topic]) {
 			return false

@@ -22,6 +22,7 @@ var samples = []Message{
 	Beat{CutUntil: time.Minute},
 	Call{Round: 9, Version: version.V1},
 	Call{Round: 9, Version: version.V2},
+	Call{Round: 9, Version: version.V5, MayRest: true, VoidUntil: time.Hour, Coordinators: []string{"a:1"}},
 	Call{Version: version.V1, Notes: [Topics][]byte{1: {7}}},
 	Relay{Note: []byte{7}},
 	Hearing{For: time.Hour, Unheard: []string{"den-1", "den-2"}},

@@ -38,6 +38,8 @@ type Config struct {
 	Coordinators []string
 	// Status is called for every beat, from several goroutines.
 	Status func() Status
+	// Void, if set, is given each Call.VoidUntil before that call is answered.
+	Void func(until time.Duration)
 	// Urgent, if set, yields when a beat should go before its time.
 	Urgent <-chan struct{}
 	// Probe carries out an order and returns the peer's report, or nil.
@@ -169,6 +171,9 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 
 // answer obeys a call, and sends the relays after any beat.
 func (s *sender) answer(out *outlet, call Call, relays []Message) (err error) {
+	if call.VoidUntil > 0 && s.Void != nil {
+		s.Void(call.VoidUntil)
+	}
 	couldRest := out.mayRest.Swap(call.MayRest)
 	// Regular beats begin with the first call, so a coordinator that is behind with its new streams is sent no more.
 	_, wasCalled := s.outlets.LoadOrStore(out, nil)

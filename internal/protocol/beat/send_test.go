@@ -322,3 +322,12 @@ func TestAnAnswerDuringARestIsFollowedAsSoonAsItPromises(t *testing.T) {
 		require.Len(t, a.heard(time.Second), 10)
 	})
 }
+
+func TestACallsVoidIsPassedOn(t *testing.T) {
+	var voided []time.Duration
+	s := &sender{Config: Config{Void: func(until time.Duration) { voided = append(voided, until) }}}
+	out := new(outlet)
+	require.NoError(t, s.answer(out, Call{}, nil))
+	require.NoError(t, s.answer(out, Call{VoidUntil: time.Minute}, nil))
+	require.Equal(t, []time.Duration{time.Minute}, voided)
+}
