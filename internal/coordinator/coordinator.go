@@ -51,6 +51,8 @@ type Roster interface {
 
 // Config holds what a coordinator works with. Whoever made each part keeps it running.
 type Config struct {
+	// Name is the coordinator's in the cluster.
+	Name    string
 	Ledger  Ledger
 	Catalog *catalog.Catalog
 	Keys    *keyring.Ring

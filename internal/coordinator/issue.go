@@ -27,6 +27,7 @@ type admitted struct {
 	shapes  shapes
 	plan    *plan
 	now     ledger.Instant
+	issuer  challenge.Issuer
 	// picked, if set, is taken in place of the verifiers around the region.
 	picked []pick.Choice
 	// slotMs, if set, dates the one challenge of a time slot.
@@ -133,7 +134,11 @@ func (c *Coordinator) admitCall(call web.Call, ask *api.Ask) (*admitted, error) 
 	if err := checkTenantsAsk(ask); err != nil {
 		return nil, err
 	}
-	return c.admit(call.Tenant, call.Tenant, ask)
+	a, err := c.admit(call.Tenant, call.Tenant, ask)
+	if err == nil {
+		a.issuer.KeyHash = call.KeyHash[:min(len(call.KeyHash), keyHashDigits)]
+	}
+	return a, err
 }
 
 func (c *Coordinator) countAsk(tenant, region string, err error) {
@@ -166,7 +171,8 @@ func (c *Coordinator) admit(tenantName, account string, ask *api.Ask) (*admitted
 	if err := cmp.Or(err, c.stepAside()); err != nil {
 		return nil, err
 	}
-	tenant, ok := catalog.Tenants.Get(c.Catalog.Snapshot(), tenantName)
+	snapshot := c.Catalog.Snapshot()
+	tenant, ok := catalog.Tenants.Get(snapshot, tenantName)
 	if !ok {
 		return nil, api.Refuse(api.CodeForbidden, "there is no tenant %.80q", tenantName)
 	}
@@ -181,7 +187,7 @@ func (c *Coordinator) admit(tenantName, account string, ask *api.Ask) (*admitted
 	if refusal := c.admission.Admit(account, limitedAs(ask), subjectRate); refusal.Refused() {
 		return nil, c.refuse(refusal, 1)
 	}
-	return &admitted{Ask: ask, tenant: tenantName, account: account, fresh: tenant.FreshSeconds, now: now}, nil
+	return &admitted{Ask: ask, tenant: tenantName, account: account, fresh: tenant.FreshSeconds, now: now, issuer: c.issuerAt(snapshot)}, nil
 }
 
 func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
@@ -239,7 +245,9 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 		_, _ = rand.Read(terms.Random[:]) // never fails
 		markRepeat(&terms, a.account)
 	}
-	issued := c.present(challenge.New(terms), plan, choices, priority)
+	made := challenge.New(terms)
+	made.Issuer = a.issuer
+	issued := c.present(made, plan, choices, priority)
 	if ask.FreshSeconds != nil && *ask.FreshSeconds > int(terms.FreshSeconds) {
 		issued.FreshSeconds = int(terms.FreshSeconds)
 	}

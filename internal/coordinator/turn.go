@@ -272,6 +272,9 @@ func (c *Coordinator) beginAtOnce(s *submitting) bool {
 }
 
 func (c *Coordinator) newPending(ctx context.Context, s *submitting) (*pending, error) {
+	if err := c.refuseEndedLease(&s.terms); err != nil {
+		return nil, err
+	}
 	if err := c.refuseErasedOrigin(&s.terms.Terms); err != nil {
 		return nil, err
 	}

@@ -212,7 +212,9 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	n, p := s.node, s.parts
 	router := web.NewRouter(p.catalog)
 	router.Log = n.Log
-	checks := coordinator.New(p.turns, coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics})
+	checks := coordinator.New(p.turns, coordinator.Config{
+		Name: n.id.Name, Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics,
+	})
 	coordinator.ExportSaves(n.metrics, p.ledger.SaveStats)
 	p.ready = checks.Ready
 	ready := func() error { return n.ready(ctx) }

@@ -5,22 +5,37 @@ import (
 	"crypto/rand"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/client"
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/pki/sig"
 )
 
+// clientOf returns the tenant's client of only that coordinator.
+func (c *cluster) clientOf(coordinator int) *client.Client {
+	all := c.URLs
+	defer func() { c.URLs = all }()
+	c.URLs = all[coordinator-1 : coordinator]
+	return c.client(c.tenantKey)
+}
+
+// measureAt answers a challenge of that coordinator's.
+func (c *cluster) measureAt(coordinator int) api.Submission {
+	defer c.shared.Store(c.shared.Swap(c.clientOf(coordinator)))
+	submission, err := c.measure(c.t.Context())
+	require.NoError(c.t, err)
+	return submission
+}
+
 // asker returns a function that asks only that coordinator for a challenge.
 func (c *cluster) asker(coordinator int) func() error {
-	all := c.URLs
-	c.URLs = all[coordinator-1 : coordinator]
-	service := c.client(c.tenantKey)
-	c.URLs = all
+	service := c.clientOf(coordinator)
 	return func() error {
 		_, key, _ := ed25519.GenerateKey(nil)
 		_, err := service.Challenge(c.t.Context(), api.Ask{Region: "wide", Subject: rand.Text(), SubjectKey: sig.NewSigner(key).Public().String()})
@@ -75,6 +90,76 @@ func TestARemovedCoordinatorIssuesNoChallengeOnceThatIsAnswered(t *testing.T) {
 		c.cutBetween("c2", "l1", "c1")
 		c.must("coordinators", "remove", "c2", "--force", "--url", c.URLs[0])
 		require.ErrorContains(t, ask(), "cannot reach the ledger")
+	})
+}
+
+// What a paused coordinator issues when it wakes cannot be told from what it issued just before it was cut off.
+func TestALeaseThatWasWaitedOutGivesNoVerdictOnOldTerms(t *testing.T) {
+	t.Parallel()
+	const square = `{"type":"Feature","properties":{"name":"square"},"geometry":{"type":"Polygon","coordinates":[[[0,0],[20,0],[20,20],[0,20],[0,0]]]}}`
+	for name, line := range map[string]string{
+		"a border":       "region upload wide SQUARE",
+		"zones":          "region zones upload wide SQUARE",
+		"re-checks":      "region recheck wide --max-seconds 20",
+		"a tenant":       "tenants set " + tenant + " --fresh-seconds 60",
+		"its key":        "api-keys revoke OWN",
+		"spared: a key":  "api-keys revoke OTHER",
+		"spared: border": "region upload square SQUARE",
+	} {
+		simtest.Run(t, name, func(t *testing.T) {
+			c := start(t, 1, 2, 5)
+			newKey := func() api.APIKey {
+				return decoded[api.APIKey](c, "api-keys", "create", "--tenant", tenant, "--scope", "check")
+			}
+			key, other := newKey(), newKey()
+			c.tenantKey = key.Secret
+			time.Sleep(10 * time.Second)
+			first := c.clientOf(1)
+			own, stale, finished := c.measureAt(1), c.measureAt(2), c.measureAt(2)
+			_, err := first.Submit(t.Context(), finished)
+			require.NoError(t, err)
+
+			c.cutBetween("c2", "l1", "c1")
+			defer simtest.Current().Shape(nil)
+			change := strings.NewReplacer("SQUARE", c.file(square), "OWN", key.ID, "OTHER", other.ID).Replace(line)
+			c.must(append(strings.Fields(change), "--url", c.URLs[0])...)
+			if _, err = first.Submit(t.Context(), stale); strings.HasPrefix(name, "spared") {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "had missed a change")
+			}
+			_, err = first.Submit(t.Context(), own)
+			require.NoError(t, err, "the others' challenges are kept")
+			_, err = first.Submit(t.Context(), finished)
+			require.NoError(t, err, "and so is a verdict")
+		})
+	}
+}
+
+func TestACoordinatorWhoseLeaseWasEndedServesOnceItHasTheChange(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 2, 5)
+		c.cutBetween("c2", "l1", "c1")
+		c.must("tenants", "set", tenant, "--fresh-seconds", "60", "--url", c.URLs[0])
+		simtest.Current().Shape(nil)
+		time.Sleep(10 * time.Second)
+		_, err := c.clientOf(1).Submit(t.Context(), c.measureAt(2))
+		require.NoError(t, err)
+	})
+}
+
+// Nobody waits for it any more, so its lease ends for changes that are yet to be made.
+func TestARemovedCoordinatorGetsNoVerdictOnOldTerms(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c := start(t, 1, 2, 5)
+		time.Sleep(10 * time.Second)
+		stale := c.measureAt(2)
+		c.ousted = "c2"
+		c.cutBetween("c2", "l1", "c1")
+		c.must("coordinators", "remove", "c2", "--force", "--url", c.URLs[0])
+		c.must("tenants", "set", tenant, "--fresh-seconds", "60", "--url", c.URLs[0])
+		_, err := c.clientOf(1).Submit(t.Context(), stale)
+		require.ErrorContains(t, err, "has no verdict")
 	})
 }
 

@@ -21,6 +21,7 @@ type Snapshot struct {
 	tables       map[string]table
 	superseded   chan struct{}
 	termsChanged time.Time
+	termsRev     uint64
 	waiting      sync.Map // each Redo's values, once they are decoded
 }
 
@@ -53,9 +54,9 @@ func (s *Snapshot) with(changes ledger.Changes) (*Snapshot, error) {
 	if !changes.Full {
 		maps.Copy(next.tables, s.tables)
 	}
-	next.termsChanged = s.termsChanged
+	next.termsChanged, next.termsRev = s.termsChanged, s.termsRev
 	if s.termsChangeWith(changes) {
-		next.termsChanged = time.Now()
+		next.termsChanged, next.termsRev = time.Now(), changes.Rev
 	}
 	rowsOf := func(kind string) *btree.Map[string, row] {
 		if old := next.tables[kind]; old.rows == nil {

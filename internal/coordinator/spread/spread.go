@@ -6,10 +6,13 @@
 // change is answered once all have, or else once every lease from before the change has run out.
 //
 // Neither silence nor a refused connection shows that a coordinator has stopped, so each costs the whole wait.
+// Its clock may even have stood still through that, so its lease is then ended in the catalog too.
 package spread
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +27,10 @@ const (
 	syncPath = "/v1/peer-sync"
 	// askAgain is the pause before a coordinator that has failed to answer is asked again.
 	askAgain = 250 * time.Millisecond
+	// leastAsk is how long the coordinators are asked even if their leases ran out long ago, so that those which run keep theirs.
+	leastAsk = 500 * time.Millisecond
+	// endTimeout bounds the wait for the ledger to end leases.
+	endTimeout = 5 * time.Second
 )
 
 // synced says which coordinator has read the ledger, since an address may lead to another.
@@ -34,6 +41,13 @@ type synced struct {
 // A peer is one machine's coordinator. A successor with its name is another peer.
 type peer struct{ name, joined, address string }
 
+// departures are the peers that have left the cluster. They can no longer be asked, but they keep their leases.
+type departures struct {
+	names []string
+	last  time.Time // when the latest was seen to have left
+	rev   uint64    // the catalog's then
+}
+
 // A Spreader is safe for concurrent use.
 type Spreader struct {
 	id      *identity.Identity
@@ -42,8 +56,7 @@ type Spreader struct {
 
 	mu    sync.Mutex
 	peers map[peer]bool // It is replaced, and never changed.
-	// lastLeft is when a peer was last seen to have left the cluster. It can no longer be asked, but it keeps its lease.
-	lastLeft time.Time
+	left  *departures   // Likewise. It is nil once their leases have been ended.
 	// spread is the latest TermsChanged that every peer is known to have.
 	spread time.Time
 }
@@ -72,55 +85,96 @@ func (s *Spreader) Close() { s.caller.Reset() }
 func (s *Spreader) Notice() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	peers := map[peer]bool{}
-	for _, node := range enrol.WithRole(s.catalog.Snapshot(), identity.Coordinator) {
+	peers, snapshot := map[peer]bool{}, s.catalog.Snapshot()
+	for _, node := range enrol.WithRole(snapshot, identity.Coordinator) {
 		if node.Spec.Name != s.id.Name {
 			peers[peer{node.Spec.Name, node.Joined, node.Spec.Address}] = true
 		}
 	}
 	for known := range s.peers {
 		if !peers[known] {
-			s.lastLeft = time.Now()
+			earlier := cmp.Or(s.left, new(departures)).names
+			s.left = &departures{names: slices.Concat(earlier, []string{known.name}), last: time.Now(), rev: snapshot.Revision()}
 		}
 	}
 	s.peers = peers
 }
 
-// await returns once every coordinator has the terms that this one has, or can issue no challenge. It goes by the
-// catalog and not by what one request wrote, so a repeat that writes nothing waits as the first try did.
+// await returns once every coordinator has the terms that this one has, or can get no verdict on earlier ones. It goes by
+// the catalog and not by what one request wrote, so a repeat that writes nothing waits as the first try did.
 func (s *Spreader) await(ctx context.Context) error {
-	changed := s.catalog.Snapshot().TermsChanged()
+	snapshot := s.catalog.Snapshot()
+	changed := snapshot.TermsChanged()
 	s.Notice()
 	s.mu.Lock()
-	peers, lastLeft, spread := s.peers, s.lastLeft, s.spread
+	peers, left, spread := s.peers, s.left, s.spread
 	s.mu.Unlock()
 
 	if changed.After(spread) {
-		leases, cancel := context.WithDeadline(ctx, changed.Add(catalog.Lease))
-		defer cancel()
-		var asking sync.WaitGroup
-		for p := range peers {
-			asking.Go(func() { s.sync(leases, p) })
-		}
-		asking.Wait()
-		if err := ctx.Err(); err != nil {
+		silent := s.syncAll(ctx, peers, max(time.Until(changed.Add(catalog.Lease)), leastAsk))
+		if err := cmp.Or(ctx.Err(), s.endLeases(ctx, silent, snapshot.TermsRevision())); err != nil {
 			return err
 		}
 		s.mu.Lock()
 		s.spread = changed
 		s.mu.Unlock()
 	}
-	return sleep.Until(ctx, lastLeft.Add(catalog.Lease))
+	return s.outlast(ctx, left)
 }
 
-// sync returns once the peer has read the ledger, or ctx has ended.
-func (s *Spreader) sync(ctx context.Context, p peer) {
+// syncAll returns the names of the peers that have not read the ledger within the limit.
+func (s *Spreader) syncAll(ctx context.Context, peers map[peer]bool, limit time.Duration) (silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	for p := range peers {
+		asking.Go(func() {
+			if !s.sync(ctx, p) {
+				mu.Lock()
+				defer mu.Unlock()
+				silent = append(silent, p.name)
+			}
+		})
+	}
+	asking.Wait()
+	return silent
+}
+
+// sync reports whether the peer has read the ledger before ctx has ended.
+func (s *Spreader) sync(ctx context.Context, p peer) bool {
 	for ctx.Err() == nil {
 		var answer synced
 		err := s.caller.Post(ctx, p.address, syncPath, struct{}{}, &answer)
 		if err == nil && answer.Name == p.name {
-			return
+			return true
 		}
 		_ = sleep.For(ctx, askAgain) // The loop ends with ctx.
 	}
+	return false
+}
+
+// outlast waits out the leases of the peers that have left, and ends them.
+func (s *Spreader) outlast(ctx context.Context, left *departures) error {
+	if left == nil {
+		return nil
+	}
+	if err := sleep.Until(ctx, left.last.Add(catalog.Lease)); err != nil {
+		return err
+	}
+	if err := s.endLeases(ctx, left.names, left.rev); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.left == left {
+		s.left = nil
+	}
+	return nil
+}
+
+func (s *Spreader) endLeases(ctx context.Context, names []string, rev uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, endTimeout)
+	defer cancel()
+	return s.catalog.EndLeases(ctx, names, rev)
 }

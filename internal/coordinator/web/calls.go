@@ -28,6 +28,8 @@ type Caller struct {
 	Context context.Context
 	// Tenant is empty for a call that needs no API key.
 	Tenant, Address string
+	// KeyHash is that of its API key.
+	KeyHash string
 	// Flush sends the answers that have been given. It never blocks.
 	Flush func()
 
@@ -131,7 +133,7 @@ func (r *Request) call(service Service, bodies [][]byte) ([]Answer, error) {
 		return nil, err
 	}
 	r.exchange.taken = true
-	return service.Await(Caller{Context: r.Context(), Tenant: r.Tenant, Address: fair.Source(r.RemoteAddr)}, bodies)
+	return service.Await(Caller{Context: r.Context(), Tenant: r.Tenant, KeyHash: r.KeyHash, Address: fair.Source(r.RemoteAddr)}, bodies)
 }
 
 // An Answer is what a call got.

@@ -239,7 +239,7 @@ func (s *stream) authorize() error {
 func (s *stream) newCaller(key *Request) *Caller {
 	from := &Caller{Context: s.request.Context(), Address: fair.Source(s.request.RemoteAddr), Flush: s.flush, refuseLate: s.refuseLate}
 	if key != nil {
-		from.Tenant = key.Tenant
+		from.Tenant, from.KeyHash = key.Tenant, key.KeyHash
 	}
 	from.answer = func(call Call, value any, err error) {
 		if err == nil && key != nil { // It may have been revoked while the call waited.

@@ -3,6 +3,7 @@
 package entry
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -31,6 +32,18 @@ var (
 // LastRevocationKey is the entry of the catalog that is written with each revocation of a verifier or of a shared key.
 // The ledger refuses, with ErrStale, a proposal that was judged by a revision from before that entry's.
 const LastRevocationKey = "lastrevocation/"
+
+// JudgedFromKey is an entry of the catalog whose value ends in a revision, as 8 big-endian bytes. The ledger also refuses a proposal that
+// was judged by an earlier one. Unlike a revocation, that spares the coordinators which have kept up. It needs cluster version 5.
+const JudgedFromKey = "judgedfrom/"
+
+// JudgedFrom returns the revision in a value of JudgedFromKey.
+func JudgedFrom(value []byte) uint64 {
+	if len(value) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(value[len(value)-8:])
+}
 
 // ErrArchive means that a read needs the archive, and has failed there.
 var ErrArchive = errors.New("those verdicts are in the archive, which cannot be read")

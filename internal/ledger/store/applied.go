@@ -32,6 +32,8 @@ type Applied struct {
 	jumpDue      bool
 	// revokedRev is the revision of entry.LastRevocationKey. It is not encoded, since the catalog has it.
 	revokedRev uint64
+	// judgedFrom is the value of entry.JudgedFromKey, and likewise not encoded.
+	judgedFrom uint64
 
 	logBytes uint64
 	at       disklog.Place

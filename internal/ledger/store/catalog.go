@@ -128,8 +128,12 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 		return err
 	}
 	for _, kv := range txn.Put {
-		if err = errors.Join(err, write(kv.Key, true, kv.Value)); kv.Key == entry.LastRevocationKey {
+		err = errors.Join(err, write(kv.Key, true, kv.Value))
+		switch kv.Key {
+		case entry.LastRevocationKey:
 			next.revokedRev = next.Rev
+		case entry.JudgedFromKey:
+			next.judgedFrom = entry.JudgedFrom(kv.Value)
 		}
 	}
 	for _, key := range txn.Delete {

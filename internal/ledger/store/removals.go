@@ -45,9 +45,23 @@ func (snap *Snapshot) Removals() (all []entry.Removal, err error) {
 	return all, cmp.Or(unread, err)
 }
 
-// stale reports whether a proposal was judged before a revocation, or before its subject's erasure.
+// loadStaleness reads from the catalog what makes a proposal stale.
+func (s *Store) loadStaleness(applied *Applied) error {
+	written, err := s.versions(entry.Txn{If: []entry.Cond{{Key: entry.LastRevocationKey}, {Key: entry.JudgedFromKey}}})
+	if err != nil {
+		return err
+	}
+	applied.revokedRev = written[entry.LastRevocationKey].rev
+	_, err = get(s.index, revisionKey(written[entry.JudgedFromKey].rev, entry.JudgedFromKey), func(value []byte) error {
+		applied.judgedFrom = entry.JudgedFrom(value)
+		return nil
+	})
+	return err
+}
+
+// stale reports whether a proposal was judged before a revocation, the end of a lease, or its subject's erasure.
 func (s *Store) stale(p *entry.Logged, next *Applied) bool {
-	return p.CatalogRev < next.revokedRev || s.erasedSinceJudged(p, next)
+	return p.CatalogRev < next.revokedRev || p.CatalogRev < next.judgedFrom || s.erasedSinceJudged(p, next)
 }
 
 // erasedSinceJudged reports whether a proposal may hold a place of its subject's that its coordinator did not know to be erased.

@@ -33,6 +33,24 @@ func TestASaveThatWasJudgedBeforeARevocationIsRefused(t *testing.T) {
 	}
 }
 
+func TestASaveThatWasJudgedBeforeTheEndOfALeaseIsRefused(t *testing.T) {
+	f := newFixture(t)
+	judged := func(n, rev uint64) entry.Result {
+		p := proposal(1000, n, "ann")
+		p.CatalogRev = rev
+		return f.commit(saves(1000, p)).Results[0]
+	}
+	f.put("listing/a")
+	ended := f.put("endedlease/c2")
+	txn := entry.Txn{Put: []entry.KV{{Key: entry.JudgedFromKey, Value: appendNumber([]byte{2}, ended)}}}
+	f.commit(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, entry.TxnID{255})})
+	for n := range uint64(2) {
+		require.ErrorIs(t, judged(n, ended-1).Err, entry.ErrStale)
+		require.True(t, judged(n, ended).Saved.First, "its judge need not have read the last change")
+		f.reopen()
+	}
+}
+
 func TestASaveOfAnEarlierReleaseIsApplied(t *testing.T) {
 	f := newFixture(t)
 	old := entry.Command{Kind: entry.KindSaveV1, TimeMs: 1000}

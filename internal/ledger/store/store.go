@@ -174,11 +174,9 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	revoked, err := s.versions(entry.Txn{If: []entry.Cond{{Key: entry.LastRevocationKey}}})
-	if err = errors.Join(err, s.loadRemovals(), s.loadSum(), s.Snapshots.noteAddress()); err != nil {
+	if err = errors.Join(s.loadStaleness(&applied), s.loadRemovals(), s.loadSum(), s.Snapshots.noteAddress()); err != nil {
 		return err
 	}
-	applied.revokedRev = revoked[entry.LastRevocationKey].rev
 	s.applied.Store(&applied)
 	s.applier.saver = saver{tenants: map[string]*tenantLog{}, groups: map[idGroup]int{}}
 	s.recent.slots = map[uint64]map[uint64]uint64{}

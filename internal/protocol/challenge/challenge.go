@@ -108,6 +108,8 @@ type Challenge struct {
 	Terms
 	ID   wire.ChallengeID
 	Body []byte
+	// Issuer travels only in the token.
+	Issuer Issuer
 }
 
 // New encodes the terms and names them.

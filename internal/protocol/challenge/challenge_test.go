@@ -34,6 +34,11 @@ func TestATokenOpensToItsChallenge(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, issued, opened)
 
+	issued.Issuer = challenge.Issuer{Name: "c2", Rev: 1 << 50, KeyHash: "0123abcd"}
+	opened, err = challenge.Open(issued.Seal(7, key), keyOf)
+	require.NoError(t, err)
+	assert.Equal(t, issued, opened)
+
 	_, err = challenge.Open(issued.Seal(8, key), keyOf)
 	require.ErrorIs(t, err, challenge.ErrUnknownKey)
 	_, err = challenge.Open(issued.Seal(7, []byte("another key")), keyOf)

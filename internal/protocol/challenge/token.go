@@ -17,7 +17,18 @@ import (
 const (
 	keyIDSize = 4
 	tagSize   = 16
+	// issuerMark is no format. If a token has an Issuer, this byte and that come before its format.
+	issuerMark = 0x80
 )
+
+// An Issuer is the coordinator that issued a challenge, and a revision of the catalog that it had reached before it read
+// any of the terms. Before cluster version 5 it is zero.
+type Issuer struct {
+	Name string
+	Rev  uint64
+	// KeyHash is the start of the hash of the API key that asked, if one did.
+	KeyHash string
+}
 
 // Errors from Open.
 var (
@@ -28,6 +39,10 @@ var (
 // Seal returns the challenge's token.
 func (c *Challenge) Seal(keyID uint32, key []byte) string {
 	sealed := binary.BigEndian.AppendUint32(make([]byte, 0, len(c.Body)+128), keyID)
+	if c.Issuer.Name != "" {
+		sealed = binary.AppendUvarint(codec.AppendBytes(append(sealed, issuerMark), c.Issuer.Name), c.Issuer.Rev)
+		sealed = codec.AppendBytes(sealed, c.Issuer.KeyHash)
+	}
 	sealed = binary.BigEndian.AppendUint64(codec.AppendBytes(append(sealed, CurrentFormat), c.Body), c.Epoch)
 	for i := range c.Picks {
 		sealed = binary.AppendUvarint(sealed, uint64(c.Picks[i].Clock))
@@ -58,6 +73,11 @@ func Open(token string, keyOf func(id uint32) ([]byte, bool)) (Challenge, error)
 // unseal reads what lies between a token's key id and its tag.
 func unseal(contents []byte) (Challenge, error) {
 	r := codec.NewReader(contents)
+	var issuer Issuer
+	if len(contents) > 0 && contents[0] == issuerMark {
+		r = codec.NewReader(contents[1:])
+		issuer = Issuer{Name: string(r.Bytes()), Rev: r.Uvarint(), KeyHash: string(r.Bytes())}
+	}
 	if r.Below(256) != CurrentFormat {
 		return Decode(contents)
 	}
@@ -65,6 +85,7 @@ func unseal(contents []byte) (Challenge, error) {
 	if err != nil {
 		return c, err
 	}
+	c.Issuer = issuer
 	c.Epoch = r.Uint64()
 	for i := range c.Picks {
 		c.Picks[i].Clock = time.Duration(r.Uvarint())
