@@ -17,7 +17,7 @@ from one just after, so it would void checks in flight at each upload.
 At first an earlier release's coordinator cost that wait too, and the drill of an upgrade ran out of time. It is now asked about an API key that does not exist, which it refuses only after it has read the ledger.
 A change that an earlier release's coordinator answers does not wait.
 
-**What it rests on.** A lease is counted on the coordinator's monotonic clock. One whose clock stands still, as a suspended machine's may, wakes with the rest of its lease, until its next read of the ledger.
+**What it rests on.** A lease is counted on the coordinator's monotonic clock. One whose clock stands still, as a suspended machine's may, wakes with the rest of its lease, until its next read of the ledger. [Its challenges now get no verdict](paused-machine-keeps-its-lease.md).
 A second copy of a coordinator at another address is not asked.
 
 **Tests.** `TestOnceAChangeIsAnsweredNoCoordinatorIssuesAChallengeWithoutIt`, `TestARemovedCoordinatorIssuesNoChallengeOnceThatIsAnswered` and `TestAChangeWaitsOutALeaseOnlyIfItMust` in `internal/node`.

@@ -13,10 +13,11 @@
 
 **Still open:** [a smaller loss, by both of a machine's clocks](loss-within-a-round-trip.md).
 
-**Cost.** A roll call has 8 more bytes each way. While a time daemon speeds up a verifier's wall clock, its round trips are longer by that share. A coordinator whose own clock turns fast answers retry-later if most of a check's verifiers seem to lose. Otherwise it discards some honest reports until it steps aside.
+**Cost.** A roll call has 8 more bytes each way. While a time daemon speeds up a verifier's wall clock, its round trips are longer by that share. A coordinator whose own clock turns fast answers retry-later if most of a check's verifiers seem to lose. At first it otherwise signed some honest checks INCONCLUSIVE, until it stepped aside.
 
 **The detector by heartbeats stays.** A proof needs a loss of more than a round trip, so it cannot find 0.3% within 30 s on a long route. Without it, four of the tests of slow clocks fail.
 
 **Tests.** `TestASlowCounterShortensNoTripWhileTheWallClockIsTrue` in `internal/verifier`, and `TestALossThatTheRollCallShowsVoidsTheReport` in `internal/coordinator/roster`.
 
-That cost has `TestKnownACoordinatorWhoseClockTurnsFastVoidsAnHonestReport`, which is expected to fail.
+Such a check now gets retry-later until [other verifiers have cleared the coordinator's clock](far-coordinator-takes-a-seen-loss.md), which takes one beat if the loss is real.
+`TestACoordinatorWhoseClockTurnsFastVoidsNothingForGood` in `internal/coordinator/roster` and `TestALossThatMayBeTheCoordinatorsGainSpendsNoChallenge` in `internal/coordinator` show that.
