@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/identity"
 )
 
 func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {
@@ -45,7 +46,7 @@ func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {
 	defer unconnected.Close()
 	turns := queue.New(1, queue.AfterPendingReads)
 	defer turns.Close()
-	s, err := (&node{metrics: prometheus.NewRegistry()}).newSupervisor(t.Context(), &parts{turns: turns, ledger: datedLedger{unconnected, roster.New(roster.Config{}).NoLater}})
+	s, err := (&node{id: new(identity.Identity), metrics: prometheus.NewRegistry()}).newSupervisor(t.Context(), &parts{turns: turns, ledger: datedLedger{unconnected, roster.New(roster.Config{}).NoLater}})
 	require.NoError(t, err)
 	defer s.listener.Close()
 	router := s.routes(ended)

@@ -53,14 +53,14 @@ type exchange struct {
 type probe struct {
 	nonce         wire.Nonce
 	left, arrived time.Duration
-	lost          time.Duration // by the raw clock meanwhile, against the wall clock
+	lost          time.Duration // by the raw clock meanwhile, against the wall clock or the cycle counter
 	signature     [sig.Size]byte
 	number        uint8
 	sent          bool // its first copy has been written
 	stamped       bool // left is the kernel's stamp
 }
 
-// trip is the longer of the two clocks' counts. A time daemon corrects only the wall clock for a slow counter, but may
+// trip is the longest of the clocks' counts. A time daemon corrects only the wall clock for a slow counter, but may
 // also slow it down.
 func (p *probe) trip() time.Duration { return p.arrived - p.left + p.lost }
 

@@ -130,6 +130,46 @@ func TestASlowCounterShortensNoTripWhileTheWallClockIsTrue(t *testing.T) {
 	}
 }
 
+// measureAcrossPauses has both clocks stand still for 15 ms in every probe of a trip, beside a counter of 3 cycles a nanosecond.
+func measureAcrossPauses(t *testing.T, trip time.Duration, counterStops bool) wire.Report {
+	t.Helper()
+	r := newRig(t)
+	r.engine.clock = func() stamp.Reading {
+		reading := r.Clock()
+		reading.Cycles = 3 * uint64(r.Now)
+		if counterStops {
+			reading.Cycles = 3 * uint64(reading.After)
+		}
+		return reading
+	}
+	for range 10 {
+		r.Pass(300 * ms)
+		r.status()
+	}
+	requireMeasured(t, trip, r.client(trip).measure())
+
+	c, due := r.client(trip), false
+	answer := c.onProbe
+	c.onProbe = func(probe wire.Packet) {
+		answer(probe)
+		due = true
+	}
+	c.send(c.hello(), 0)
+	for range 200 {
+		if r.run(ms); due {
+			due = false
+			r.Freeze(15 * ms)
+		}
+	}
+	return c.report()
+}
+
+func TestClocksThatStandStillShortenNoTripWhileTheCycleCounterRuns(t *testing.T) {
+	report := measureAcrossPauses(t, 37*ms, false)
+	require.Equal(t, wire.Measured, report.Status)
+	assert.InDelta(t, 37*ms, report.RTT, float64(50*time.Microsecond))
+}
+
 func TestStampsKeepQueuesOutOfEveryReport(t *testing.T) {
 	r := newRig(t)
 	r.SendTime = 100 * time.Microsecond

@@ -23,6 +23,7 @@ const (
 // watch notices stalls and clock jumps from the readings that it is shown.
 type watch struct {
 	last         stamp.Reading
+	pauses       stamp.Pauses
 	stalledUntil time.Duration
 	faults       faults
 }
@@ -44,7 +45,7 @@ func (w *watch) observe(r stamp.Reading, due time.Duration) (stalled bool) {
 	if r.JumpedSince(w.last) {
 		w.faults.jumps++
 	}
-	w.last = r
+	w.last = w.pauses.Count(r)
 	return stalled
 }
 

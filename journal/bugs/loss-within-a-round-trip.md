@@ -4,8 +4,10 @@
 
 **Found by** the developer of that fix, a model, by reasoning.
 
-**How it shows.** Both of a verifier's clocks lose 7 ms during a check, and its round trip to the coordinator takes 40 ms. Its report counts, though it may be 7 ms short. Two such verifiers can confirm somebody outside.
+**How it shows.** All of a verifier's clocks lose 7 ms during a check, and its round trip to the coordinator takes 40 ms. Its report counts, though it may be 7 ms short. Two such verifiers can confirm somebody outside.
 A clock that goes on losing is found within 30 s, unless most verifiers and every coordinator lose alike.
+
+A [cycle counter that runs on](clock-catches-up.md), or [a nearer coordinator](far-coordinator-takes-a-seen-loss.md), now shows such a loss. Neither is always there.
 
 **Cause.** The machine has no clock left that saw the loss, so only messages can show it. Take a second run, in which its clocks are true, the prover is that much nearer, and the roll call arrives 7 ms sooner and its answer takes 7 ms longer.
 Every node reads the same times and gets the same bytes in both. A rule that discards the first report discards the second.

@@ -14,6 +14,10 @@ type Reading struct {
 	Before, After time.Duration
 	// Wall is the time since 1970.
 	Wall time.Duration
+	// Cycles is the processor's counter between Before and After, or 0 if there is none to use.
+	Cycles uint64
+	// Paused is for how long that counter has shown the raw clock to stand still, in all. Only Pauses.Count sets it.
+	Paused time.Duration
 }
 
 // Clock takes a Reading. It is safe for concurrent use.
@@ -31,9 +35,9 @@ func (r Reading) JumpedSince(earlier Reading) bool {
 	return parted > slack+(r.After-earlier.Before)/9
 }
 
-// LostSince returns how much less the raw clock has surely counted than the wall clock, or 0.
+// LostSince returns how much less the raw clock has surely counted than the wall clock or the processor's counter, or 0.
 func (r Reading) LostSince(earlier Reading) time.Duration {
-	return max(0, earlier.leastOffset()-r.mostOffset())
+	return max(0, earlier.leastOffset()-r.mostOffset(), r.Paused-earlier.Paused)
 }
 
 // departure converts a send stamp, given readings from before the write and

@@ -1,6 +1,10 @@
 package stamp
 
 import (
+	"os"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -9,7 +13,7 @@ import (
 
 // SystemClock returns the machine's clocks, with the raw one counted from now.
 func SystemClock() Clock {
-	start := raw()
+	start, countsCycles := raw(), countersAgree()
 	return func() Reading {
 		// An interrupt in the middle of a reading would lengthen the round trips
 		// near it, so a wide reading is taken again.
@@ -18,6 +22,9 @@ func SystemClock() Clock {
 			var r Reading
 			r.Before = raw() - start
 			r.Wall = time.Duration(time.Now().UnixNano())
+			if countsCycles {
+				r.Cycles = cycles()
+			}
 			r.After = raw() - start
 			if r.After-r.Before < wide || try == tries {
 				return r
@@ -25,6 +32,12 @@ func SystemClock() Clock {
 		}
 	}
 }
+
+// countersAgree reports whether the kernel has found all cores' cycle counters in step. It offers them as a clock source only then.
+var countersAgree = sync.OnceValue(func() bool {
+	offered, err := os.ReadFile("/sys/devices/system/clocksource/clocksource0/available_clocksource")
+	return err == nil && slices.Contains(strings.Fields(string(offered)), "tsc")
+})
 
 func raw() time.Duration {
 	var t unix.Timespec
