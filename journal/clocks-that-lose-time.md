@@ -44,7 +44,7 @@ A first run of `kickoff` at 3% on two cores collapsed, and is left out.
 | Any two reports | 15.5% | 30.3% |
 
 The guess was that a rule for metros would be cheap, since two machines that stall together are likely to share one. It is free in `hot-five` only because each metro there has one verifier, so it adds nothing, and would not have stopped the tester's case.
-Elsewhere the picker takes several verifiers of the prover's own metro, since those are what puts the area inside. A picker that knew the rule would win some back. But with the whole fleet's reports the share still fell from 41.6% to 34.4% or less,
+Elsewhere the picker takes several verifiers of the prover's own metro, since those are what puts the area inside. A picker that knew the rule would win some back. But with the whole fleet's reports the share still fell from 41.6% to 34.4% under the rule for metros,
 which is under the 95% of provable checks that must be confirmed. With five verifiers, no check survives the loss of two. And neither rule covers a minority of clocks, which can be all five of one check.
 
 ## The choice
