@@ -30,6 +30,16 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]string, error) {
 	return namesOf(found), unreachable(err)
 }
 
+// Tags is for pack.Tags.
+func (b *bucket) Tags(ctx context.Context, prefix string) (map[string]string, error) {
+	found, err := b.list(ctx, prefix, false)
+	tags := make(map[string]string, len(found))
+	for _, object := range found {
+		tags[path.Base(object.Key)] = fmt.Sprint(object.Size, " ", object.ETag)
+	}
+	return tags, unreachable(err)
+}
+
 func (b *bucket) ListVersions(ctx context.Context, prefix string) ([]string, error) {
 	current, err := b.List(ctx, prefix)
 	if err != nil {

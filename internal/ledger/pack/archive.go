@@ -45,6 +45,17 @@ func CheckWritable(ctx context.Context, a Archive) error {
 	return nil
 }
 
+// Tags returns, by name, a tag that changes whenever an object is replaced, for those whose names start with a prefix.
+// It returns none unless the archive has a method of this name.
+func Tags(ctx context.Context, a Archive, prefix string) (tags map[string]string, _ error) {
+	if tagged, ok := a.(interface {
+		Tags(context.Context, string) (map[string]string, error)
+	}); ok {
+		return tagged.Tags(ctx, prefix)
+	}
+	return tags, nil
+}
+
 // A Version is one of an object. Its methods are as an Archive's.
 type Version interface {
 	Open(ctx context.Context) (content io.ReaderAt, size int64, err error)

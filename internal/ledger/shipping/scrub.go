@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -27,10 +28,13 @@ type scrubbing struct {
 	turns map[object]time.Time
 	// sound has those that have been read back.
 	sound map[object]bool
+	// tags are the store's, as of the last scrub, by name.
+	tags map[string]string
 }
 
-// scrub reads back the objects of the series in turn, since a listing does not show one that was overwritten. It deletes the
-// first that no replica signed under its name. No recovery could use that, and it is then shipped again like any that is lost.
+// scrub reads back the objects of the series in turn, since only that shows one which has rotted. Any that has been overwritten goes
+// first. It deletes the first that no replica signed under its name. No recovery could use that,
+// and it is then shipped again like any that is lost.
 func (w *Writer) scrub(ctx context.Context) error {
 	s, began := &w.scrubbing, time.Now()
 	if began.Before(s.due) {
@@ -41,8 +45,12 @@ func (w *Writer) scrub(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	due, err := s.choose(ctx, w.leader.Archive, listed.where(func(o object) bool { return o.series == w.series }))
+	if err != nil {
+		return err
+	}
 	var read int
-	for _, o := range s.next(listed.where(func(o object) bool { return o.series == w.series })) {
+	for _, o := range due {
 		if read >= scrubBytes || time.Since(began) > scrubTime && read > 0 {
 			break
 		}
@@ -83,6 +91,22 @@ func (w *Writer) verify(ctx context.Context, o object) (size int, _ error) {
 	w.scrubbing.turns[o] = time.Now()
 	w.scrubbing.sound[o] = true
 	return len(sealed), nil
+}
+
+// choose is next, once each object whose tag has changed since the last scrub is at the head of the queue.
+func (s *scrubbing) choose(ctx context.Context, archive pack.Archive, listed objects) (objects, error) {
+	tags, err := pack.Tags(ctx, archive, prefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the backup: %w", err)
+	}
+	for _, o := range listed {
+		if before, known := s.tags[o.name()]; known && tags[o.name()] != before {
+			s.turns[o] = time.Time{}
+			delete(s.sound, o)
+		}
+	}
+	s.tags = tags
+	return s.next(listed), nil
 }
 
 // next returns those that have waited longest. Among equals the furthest come first, since the backup's age rests on them.

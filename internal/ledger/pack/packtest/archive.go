@@ -4,6 +4,8 @@ package packtest
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"strings"
@@ -77,6 +79,18 @@ func (a *Archive) List(ctx context.Context, prefix string) (names []string, _ er
 		}
 	}
 	return names, a.fault(ctx)
+}
+
+// Tags is for pack.Tags.
+func (a *Archive) Tags(ctx context.Context, prefix string) (map[string]string, error) {
+	tags := map[string]string{}
+	for key, stored := range a.Objects.Range {
+		if name, _ := key.(string); strings.HasPrefix(name, prefix) {
+			content, _ := stored.([]byte)
+			tags[name] = fmt.Sprint(crc32.ChecksumIEEE(content))
+		}
+	}
+	return tags, a.fault(ctx)
 }
 
 // ListVersions returns the names in any order.
