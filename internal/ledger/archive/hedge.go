@@ -100,11 +100,12 @@ func (h *hedger) RoundTrip(request *http.Request) (*http.Response, error) {
 	if hold, probes := request.Context().Value(holdKey{}).(func() error); probes {
 		return h.next.RoundTrip(withBodyHeld(request, hold))
 	}
-	if request.ContentLength < 0 || request.ContentLength > largestHedged {
+	unknownLength := request.ContentLength <= 0 && request.Body != nil && request.Body != http.NoBody
+	if unknownLength || request.ContentLength > largestHedged {
 		return h.next.RoundTrip(request)
 	}
 	r := &race{next: h.next, request: request, answers: make(chan answer), over: make(chan struct{}), began: time.Now()}
-	if request.Body != nil {
+	if request.ContentLength > 0 {
 		r.body = make([]byte, request.ContentLength)
 		_, err := io.ReadFull(request.Body, r.body)
 		if err = errors.Join(err, request.Body.Close()); err != nil {
