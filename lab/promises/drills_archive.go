@@ -21,8 +21,8 @@ func (d *drill) archiveAmidFaults() {
 	stale := followers[0]
 	b.down.Store(true)
 	leavers := d.savedLeavers()
-	d.serves("while the archive was down") // which is long enough to pack them
-	d.wait(periodLength)
+	d.serves("while the archive was down")
+	d.wait(3 * periodLength) // Packing waits 20 s for the backup, as docs/ledger-storage.md says.
 	d.expect(false, "while the archive was down", "status")
 	d.kill(stale)
 	b.down.Store(false)
