@@ -135,19 +135,39 @@ func TestAFileHasEveryKeyThatSignedWhileItWasRead(t *testing.T) {
 
 	whole := read(t, path)
 	s.bet("alice", "alice")
-	s.redact(2)
 	rotateAtFirstPage(true)
 	_, err = evidence.Export(t.Context(), s.client(), path, evidence.ExportOptions{})
 	require.ErrorContains(t, err, "no longer lists")
 	require.Equal(t, whole, read(t, path))
-	require.Contains(t, string(read(t, path+".part")), `{"key":`)
-	s.requireWhole(path) // It must not go on with what the revoked key signed.
 
-	whole = read(t, path)
 	keys = keys.Clone()
 	require.NoError(t, keys.Find(redactor).Revoke())
 	require.NoError(t, s.ring.Set(keys))
 	_, err = evidence.Export(t.Context(), s.client(), path, evidence.ExportOptions{})
 	require.ErrorContains(t, err, "export to a new file", "an earlier run's key is revoked")
 	require.Equal(t, whole, read(t, path))
+}
+
+func TestAnAdditionThatARevokedKeySignedIsMadeAgain(t *testing.T) {
+	s, path := newService(t), filepath.Join(t.TempDir(), "export.jsonl")
+	_, auditKey, _ := ed25519.GenerateKey(nil)
+	keys, err := keyring.NewKeys(auditKey)
+	require.NoError(t, err)
+	require.NoError(t, s.ring.Set(keys))
+	s.grow(1)
+	s.requireWhole(path)
+	s.grow(7100)
+	s.redact(1)
+	s.interrupt(path)
+	require.Contains(t, string(read(t, path+".part")), `{"key":`)
+
+	keys = keys.Clone()
+	old := keys.Active(api.KeySigning).ID
+	next, err := keys.Stage(api.KeySigning)
+	require.NoError(t, err)
+	next.Endorsement = ed25519.Sign(auditKey, api.EndorsedMessage(next.Public))
+	require.NoError(t, keys.Activate(next))
+	require.NoError(t, keys.Find(old).Revoke())
+	require.NoError(t, s.ring.Set(keys))
+	s.requireWhole(path)
 }

@@ -8,4 +8,4 @@
 
 **Fix.** What earlier runs added is compared too, at the run's end, so that no revocation can come after the look. If it has such a key, the addition is dropped and made again in the same command.
 
-**Test.** `TestAFileHasEveryKeyThatSignedWhileItWasRead`.
+**Test.** `TestAnAdditionThatARevokedKeySignedIsMadeAgain`.
