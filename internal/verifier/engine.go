@@ -299,6 +299,9 @@ func (e *engine) probe(x *exchange, out *outbox) {
 		x.progress = x.status(e.agreement)
 	}
 	out.send(x.peer, x.outstanding(), true)
+	if x.pass.TimeTCP {
+		out.timeTCPOnLast()
+	}
 	// A probe that has to be asked for again is a slow answer, so one that is counted goes twice.
 	if x.data != nil && x.data.limit > 0 && x.answered > 0 {
 		out.repeatLast()

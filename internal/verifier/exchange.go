@@ -114,6 +114,9 @@ func (x *exchange) enough(agreement, budget time.Duration) bool {
 	if (x.marginal(agreement) || x.answered < int(x.wanted)) && x.fits(budget) {
 		return false
 	}
+	if x.spare && x.hasWideGap() && x.fits(gapBudget) && x.answered < wire.MaxWanted {
+		return false
+	}
 	return x.answered >= wire.UsualProbes || x.answered == 2 && (x.probes[0].trip()-x.probes[1].trip()).Abs() <= agreement
 }
 
@@ -136,13 +139,19 @@ func (x *exchange) status(agreement time.Duration) wire.Progress {
 	return x.compare(agreement/2, agreement*2/3)
 }
 
-// compare says whether the bound is so far under the round trip that the pass needs, or the fastest answer so far over it.
-func (x *exchange) compare(under, over time.Duration) wire.Progress {
-	fastest, second := never, never
+// fastestTwo gives never for a round trip that has not been made.
+func (x *exchange) fastestTwo() (fastest, second time.Duration) {
+	fastest, second = never, never
 	for i := range x.answered {
 		trip := x.probes[i].trip()
 		fastest, second = min(fastest, trip), min(second, max(fastest, trip))
 	}
+	return fastest, second
+}
+
+// compare says whether the bound is so far under the round trip that the pass needs, or the fastest answer so far over it.
+func (x *exchange) compare(under, over time.Duration) wire.Progress {
+	fastest, second := x.fastestTwo()
 	switch {
 	case x.answered >= 2 && (x.pass.Needed == 0 || second <= x.pass.Needed-under):
 		return wire.Enough

@@ -28,6 +28,10 @@ func (o *outbox) add(to peer, grown []byte, timed bool) {
 // repeatLast has a copy follow the last packet. It is not in the same write, where it could overtake the one that is timed.
 func (o *outbox) repeatLast() { o.twice = append(o.twice, len(o.packets)-1) }
 
+// timeTCPOnLast has TCP measure the last packet's round trip too. With fewer samples than the key, TCP's time would keep more
+// of the jitter, and that would hide a proxy's gap.
+func (o *outbox) timeTCPOnLast() { o.packets[len(o.packets)-1].TimesTCP = true }
+
 // sent leaves only the copies that are now due, and keeps the memory.
 func (o *outbox) sent() {
 	for i, first := range o.twice {

@@ -9,6 +9,22 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
+// More probes narrow a gap that comes of jitter. They leave a proxy's, since TCP is timed with each of them too. So an exchange
+// goes on while its gap is over wideGap: for its pass's patience, or else for gapBudget. See journal/checking-again.md.
+const (
+	wideGap   = 5 * time.Millisecond
+	gapBudget = 400 * time.Millisecond
+)
+
+// hasWideGap is false unless TCP is timed.
+func (x *exchange) hasWideGap() bool {
+	if x.tcpMicros == 0 {
+		return false
+	}
+	_, second := x.fastestTwo()
+	return second-time.Duration(x.tcpMicros)*time.Microsecond > wideGap
+}
+
 // patient is false once the verifier has been too busy.
 func (x *exchange) patient() bool { return x.pass.Patience > 0 && x.spare && x.data == nil }
 
@@ -28,7 +44,7 @@ func (x *exchange) enoughPatience(budget time.Duration, stopped bool) bool {
 		return false
 	case stopped, !x.fits(x.pass.Patience):
 		return true
-	case x.pass.TimeTCP && x.answered < wire.MaxProbes: // Its jitter would be taken for a gap.
+	case x.pass.TimeTCP && x.answered < wire.MaxProbes, x.hasWideGap(): // Its jitter would be taken for a gap.
 		return false
 	}
 	return x.pass.Needed > 0 && x.compare(0, 0) == wire.Enough

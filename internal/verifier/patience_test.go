@@ -65,3 +65,40 @@ func TestPatienceMakesNoForgedAnswerCount(t *testing.T) {
 	})
 	requireMeasured(t, 20*ms, p.measure())
 }
+
+func TestEveryProbeTimesTCPIfItsPassAsks(t *testing.T) {
+	for _, asks := range []bool{false, true} {
+		var out outbox
+		newRig(t).engine.probe(&exchange{pass: wire.Pass{TimeTCP: asks}}, &out)
+		assert.Equal(t, asks, out.packets[0].TimesTCP)
+	}
+}
+
+func TestAWideGapBuysProbesUntilItNarrowsOrTheTimeIsUp(t *testing.T) {
+	const tcp = 10 * ms
+	for name, c := range map[string]struct {
+		patience time.Duration
+		// The key takes twice as long as TCP, but for so many probes only.
+		slowProbes int
+		spare      bool
+		probes     int
+	}{
+		"no gap":           {0, 0, true, 2},
+		"jitter":           {0, 10, true, 12},
+		"a proxy":          {0, wire.MaxWanted, true, int(gapBudget / (2 * tcp))},
+		"a busy verifier":  {0, wire.MaxWanted, false, 2},
+		"jitter, patient":  {time.Second, 25, true, 27},
+		"a proxy, patient": {time.Second, wire.MaxWanted, true, wire.MaxWanted},
+	} {
+		x := exchange{pass: wire.Pass{TimeTCP: true, Patience: c.patience, Needed: time.Second}, spare: c.spare, tcpMicros: uint32(tcp.Microseconds())}
+		for now := time.Duration(0); x.answered == 0 || !x.over(new(wire.Packet), 0, 0); x.answered++ {
+			trip := tcp
+			if x.answered < c.slowProbes {
+				trip = 2 * tcp
+			}
+			x.probes = append(x.probes, probe{left: now, arrived: now + trip})
+			now += trip
+		}
+		assert.Equal(t, c.probes, x.answered, name)
+	}
+}

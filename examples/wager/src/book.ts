@@ -13,7 +13,7 @@ const region = "US-CO";
 /** A challenge lives 30 s, and its submission may be repeated for as long again. */
 const openForMs = 60_000;
 
-/** A check stops as soon as it meets the limit, so only a bettor who would otherwise be refused waits this long. */
+/** A check stops as soon as it meets the limit and its gap is narrow, so few bettors wait this long. */
 const patienceMs = 1500;
 
 // These stand for a regulator's rules on rechecks. A rule that `regioncheck region recheck` sets applies too, and is signed.

@@ -32,6 +32,8 @@ type Datagram struct {
 	// Timed asks Write for the time of departure. The data must then be unique,
 	// since it is what matches a stamp to its packet.
 	Timed bool
+	// TimesTCP is for the Stream over which a probe goes.
+	TimesTCP bool
 	// At is no earlier than the arrival, or no later than the departure.
 	At time.Duration
 	// Stamped says that At comes from the kernel's stamp, and not from a reading of the clock.

@@ -45,13 +45,16 @@ type Stream struct {
 	// Arrived is no earlier than the arrival of any byte read so far. Stamped says that it is the kernel's stamp.
 	Arrived time.Duration
 	Stamped bool
-	// Left is no later than the departure of any byte of the last write.
+	// Left is no later than the departure of any byte of the last write, but for the first under TimesTCP.
 	Left time.Duration
 	// TCPMicros is the least round trip that TCP had measured at any look, or 0. The kernel forgets its own after some minutes,
-	// and its later samples wait for the prover's answers.
+	// and without TimesTCP its later samples wait for the prover's answers.
 	TCPMicros uint32
 	// Timed marks the next write as one whose reply is timed.
 	Timed bool
+	// TimesTCP has the far end acknowledge each timed write at once, so that TCP measures as many round trips as there are
+	// replies. The first byte of such a write must be no secret, and its reply is timed by the clock.
+	TimesTCP bool
 	// Last marks the next write as the last. The end of the stream then goes in the same segment.
 	Last bool
 
@@ -149,7 +152,7 @@ var bareAcks = []unix.SockFilter{
 // and some while a connection is young, and would otherwise get no stamp. It lasts until a write that is not timed.
 // If the kernel refuses the filter, they are timed by the clock.
 func (c *Stream) DropBareAcks() {
-	if !c.filtered {
+	if !c.filtered && !c.TimesTCP {
 		c.filtered = true
 		_ = dropBareAcks(c.FD)
 	}
@@ -171,6 +174,21 @@ func RefusesStreamFilters() bool {
 
 // Write fails unless the kernel takes everything at once.
 func (c *Stream) Write(b []byte) (int, error) {
+	if !c.Timed || !c.TimesTCP {
+		return c.writeSegment(b)
+	}
+	// A kernel holds back its acknowledgement of one segment until there is a reply to carry it, but not that of two.
+	// Left is that of the second, which has all that the far end could not know.
+	c.Timed = false
+	if _, err := c.writeSegment(b[:1]); err != nil {
+		return 0, err
+	}
+	c.Timed = true
+	n, err := c.writeSegment(b[1:])
+	return 1 + n, err
+}
+
+func (c *Stream) writeSegment(b []byte) (int, error) {
 	vector := unix.Iovec{Base: unsafe.SliceData(b)}
 	vector.SetLen(len(b))
 	message, flags := unix.Msghdr{Iov: &vector, Iovlen: 1}, unix.MSG_NOSIGNAL

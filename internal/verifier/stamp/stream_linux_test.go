@@ -2,6 +2,7 @@ package stamp
 
 import (
 	"errors"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -121,6 +122,23 @@ func TestASystemThatAcknowledgesAtOnceStillGetsStamps(t *testing.T) {
 	_, err := c.Write([]byte("report"))
 	require.NoError(t, err)
 	assert.Eventually(t, func() bool { return c.info().Unacked == 0 }, 20*time.Second, time.Millisecond, "other writes are acknowledged as usual")
+}
+
+func TestWhereTCPIsTimedEveryProbeIsAcknowledgedBeforeItsAnswer(t *testing.T) {
+	t.Parallel()
+	c := newPair(t)
+	c.DropBareAcks() // as by an earlier exchange
+	c.TimesTCP = true
+	for range 32 {
+		c.Timed = true
+		_, err := c.Write([]byte("probe"))
+		require.NoError(t, err)
+		_, err = io.ReadFull(c.client, make([]byte, len("probe")))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return c.info().Unacked == 0 }, 20*time.Second, time.Millisecond)
+		assert.False(t, c.answered(), "that acknowledgement does not date the answer")
+	}
+	assert.GreaterOrEqual(t, c.info().Data_segs_out, uint32(2*32), "two segments leave a kernel no excuse to wait")
 }
 
 // A cheater's proxy sends the end of a message early, and the signature when it has it.

@@ -170,6 +170,7 @@ func (l *Loop) Write(out []stamp.Datagram) {
 			if c.room == &l.kept {
 				l.Counts.Reused.Add(1)
 			}
+			c.TimesTCP = d.TimesTCP // A TLS record's first byte is always the same.
 			if entered := c.expires - c.room.Life; c.room != &l.working && l.Now()-entered >= delayedAck {
 				c.DropBareAcks()
 			}
