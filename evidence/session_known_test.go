@@ -7,12 +7,14 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
 	"regioncheck/evidence"
 	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -45,5 +47,34 @@ func TestKnownAnOvertakenCheckWhoseRepeatFailsIsNeverCompared(t *testing.T) {
 		_, err = session.Locate(t.Context(), homeAddress)
 		require.NoError(t, err)
 		knowntest.Fails(t, "slow-tab-clears-travel", func(t require.TestingT) { require.Contains(t, previous, overtaken.Token) })
+	})
+}
+
+func TestKnownOneLuckyCheckClearsTooFar(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, jitter := newService(t), 10*time.Millisecond
+		config := linkConfig(s, nil)
+		config.Check = func(context.Context, api.Ask) (*api.Verdict, error) {
+			c := s.Check(recordtest.Denver, withDevice(recordtest.Denver))
+			for i := range c.Record.Measurements {
+				report := s.Report(i, recordtest.Denver)
+				report.RTT += 4*time.Millisecond + jitter
+				c.Record.Measurements[i].Report = s.Sign(i, &c.Record.Challenge, report)
+			}
+			record.Decide(c)
+			return s.save(c.Record), nil
+		}
+		session, err := evidence.NewSession(config)
+		require.NoError(t, err)
+		defer session.Close()
+		for range 10 {
+			found, err := session.Locate(t.Context(), homeAddress)
+			require.NoError(t, err)
+			require.Equal(t, evidence.DoubtTooFar, found.Doubt)
+		}
+		jitter = 0
+		found, err := session.Locate(t.Context(), homeAddress)
+		require.NoError(t, err)
+		knowntest.Fails(t, "lucky-check-clears-too-far", func(t require.TestingT) { require.Equal(t, evidence.Neither, found.Result) })
 	})
 }

@@ -94,9 +94,9 @@ func (c *Call) Tunnel(exit Path) {
 
 func (c *Call) jitter() time.Duration {
 	if c.exit == nil {
-		return c.path.jitter(c.rng)
+		return c.path.Jitter(c.rng)
 	}
-	return c.path.jitter(c.rng) + c.exit.jitter(c.rng) + c.exit.jitter(c.rng)
+	return c.path.Jitter(c.rng) + c.exit.Jitter(c.rng) + c.exit.Jitter(c.rng)
 }
 
 // Move has a verifier reach another machine, at that position, on the same kind of link.

@@ -77,7 +77,7 @@ func TestPathFollowsTheMap(t *testing.T) {
 		p := Path{Map: delays, Seed: seed}
 		access = append(access, Millis(p.RoundTrip(here)))
 		stretch = append(stretch, Millis(p.RoundTrip(far)-p.RoundTrip(here))/10)
-		jitter += p.jitter(rng)
+		jitter += p.Jitter(rng)
 		if p.loses(rng) {
 			lost++
 		}

@@ -115,7 +115,7 @@ func (f *flow) carry(g *gate, way int, packet []byte, arrived Time) {
 	}
 	due := arrived + f.path.oneWay(g.to)
 	if way == inward {
-		due += f.path.jitter(f.nat.rng)
+		due += f.path.Jitter(f.nat.rng)
 	}
 	f.expires = max(f.expires, due+time.Duration(float64(flowLife)*max(f.path.Slow, 1)))
 	f.nat.line.hold(due, f, g.index*ways+way, packet)

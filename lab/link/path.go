@@ -61,8 +61,8 @@ func (p *Path) oneWay(to *member) time.Duration {
 	return halfUp(p.roundTrip(to.Position, to.metroHash))
 }
 
-// jitter draws one round trip's jitter, and a browser's time to answer.
-func (p *Path) jitter(rng *rand.Rand) time.Duration {
+// Jitter draws one round trip's jitter, and a browser's time to answer.
+func (p *Path) Jitter(rng *rand.Rand) time.Duration {
 	ms := rng.ExpFloat64() * p.Map.JitterMs
 	if p.Map.SpreadMs > 0 { // Other maps keep their seeded draws.
 		ms += rng.Float64() * p.Map.SpreadMs

@@ -77,7 +77,7 @@ func (e *pipeEnd) receive() {
 	}
 	var jitter time.Duration
 	if e.way == inward {
-		jitter = p.path.jitter(p.rng)
+		jitter = p.path.Jitter(p.rng)
 	}
 	e.lastDue = max(e.lastDue, in.clock.arrival(slot.control.stamp(written))+p.path.oneWay(p.to)+jitter)
 	p.line.hold(e.lastDue, e, 0, slot.data[:n])
