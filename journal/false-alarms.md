@@ -33,6 +33,8 @@ For a learner beside two voters there were three ways:
 
 What either guard no longer notices is a rollback of most replicas to the time between a node's enrolment and its first start, while that node is away. One to just before the enrolment was never noticed.
 
+We looked for a way to have both, and [there is none](bugs/rollback-before-a-first-check-in.md).
+
 ## A growing queue
 
 A queue lengthens the answers to calls as much as it delays beats, and a slow clock does not.

@@ -92,9 +92,9 @@ copied the ledger, so remove any that will not return. If the other nodes are lo
 
 What was saved after the backup is lost. Older challenges get no new verdict, and each tenant's
 sequence numbers jump, so that none is given twice. Later erasures and changes are applied again, from
-this replica's list, those given as --erasures, and the one in --archive. Without every
-replica's list, or if the backup has verdicts that are not known to be committed, it needs
---accept-loss, and otherwise exits with 3.`,
+this replica's list, those given as --erasures, and the one in --archive. It needs --accept-loss, and
+otherwise exits with 3, without every replica's list, if the backup has verdicts that are not known to be
+committed, or if this replica or a coordinator may know of entries that the backup lacks.`,
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data --erasures l2.json --erasures l3.json",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error {

@@ -19,6 +19,7 @@ import (
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
@@ -99,7 +100,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 		return nil, err
 	}
 	f.onlyBackups = self == "" && losses.OwnWillDo // A restore keeps the nodes, so it can have their lists.
-	lines := f.shortfallAdvice()
+	lines, err := wentOnAdvice(self, folder, losses.End)
+	if err != nil {
+		return nil, err
+	}
+	lines = append(f.shortfallAdvice(), lines...)
 	if f.accept {
 		for _, line := range lines {
 			fmt.Fprintln(cmd.ErrOrStderr(), line)
@@ -134,6 +139,18 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 		return nil, &exitError{code: exitNo, message: "nothing was changed.\n" + strings.Join(lines, "\n") + "\nTo go on even so, add --accept-loss."}
 	}
 	return all, nil
+}
+
+// wentOnAdvice compares a backup's end with the notes of the replica self, if there is one.
+func wentOnAdvice(self, folder string, end entry.Position) ([]string, error) {
+	if self == "" {
+		return nil, nil
+	}
+	committed, err := replica.LastCommit(vfs.Default, folder)
+	if err != nil || !end.Behind(committed) {
+		return nil, err
+	}
+	return []string{fmt.Sprintf("The ledger went on after the backup, as the notes of %s show. Any verdicts of that time would be lost.", self)}, nil
 }
 
 func (f *lossFlags) checkHeard(dir string) error {
@@ -183,7 +200,7 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 			f.learners = append(f.learners, learner.Name)
 		}
 		switch {
-		case !f.accept && enrol.Foreign(snapshot, issuers):
+		case (!f.accept || f.erasuresOnly) && enrol.Foreign(snapshot, issuers): // A late list could bring the authority, unless that is left out.
 			return errors.New("the backup is from before these credentials' authority, and no change that is applied has that, so no node could use it: " +
 				"empty the data folder, and give every list or use 'regioncheck recover'")
 		case !f.erasuresOnly:
@@ -228,6 +245,12 @@ func (f *lossFlags) shortfallAdvice() (lines []string) {
 	} else if short.ArchiveHasMore && !justFetched {
 		lines = append(lines, "The archive's backup has verdicts or changes that this one lacks. To keep them, use the folder that 'regioncheck backup fetch' makes.")
 	}
+	if short.Lacks.Index > 0 {
+		lines = append(lines, lackedAdvice("the backup lacks", short.Lacks))
+	} else if len(short.Silent) > 0 {
+		lines = append(lines, fmt.Sprintf("These coordinators may have returned verdicts that the backup lacks, since the replica had not heard them: %s. "+
+			"Start any that you still have, and back up again.", strings.Join(short.Silent, ", ")))
+	}
 	if short.UnreadArchive.Used {
 		lines = append(lines, fmt.Sprintf("The ledger had the archive %s, whose backup may have verdicts or changes that this one lacks: give it as --archive.", short.UnreadArchive.Address))
 	}
@@ -235,6 +258,12 @@ func (f *lossFlags) shortfallAdvice() (lines []string) {
 		lines = append(lines, missingPacksAdvice(short.MissingPacks))
 	}
 	return lines
+}
+
+// lackedAdvice names the loss that a coordinator's mark shows.
+func lackedAdvice(whoLacks string, mark entry.Mark) string {
+	return fmt.Sprintf("A coordinator was given entries that %s, up to %s. The verdicts among them were returned, and would be lost. "+
+		"Another replica's disk may have them.", whoLacks, timeCell(time.UnixMilli(mark.TimeMs)))
 }
 
 const unfinishedAdvice = "no run of 'regioncheck backup' has finished in this folder"

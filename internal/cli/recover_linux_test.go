@@ -226,7 +226,7 @@ func TestARestoreWithErasuresOnlyUndoesAnIntrudersChangesForGood(t *testing.T) {
 
 	o.killAll()
 	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old-data")))
-	require.NotContains(t, o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --erasures-only"), "applied again")
+	require.NotContains(t, o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --erasures-only --accept-loss"), "applied again")
 	o.startAll() // The replica still has the change in its own list.
 	require.NotContains(t, o.must("api-keys list"), intruders.ID)
 }
@@ -328,7 +328,7 @@ func TestNoRestoreOrRecoveryUndoesARevocationOrAHold(t *testing.T) {
 
 	o.killAll()
 	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old-data")))
-	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
 	requireKept()
 	require.Equal(t, signing, o.must("keys list"))
 	o.must("nodes rotate c1") // It can still check in.

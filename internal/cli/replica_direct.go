@@ -207,7 +207,7 @@ never signed: if there are any, every coordinator must run or be given up by nam
 list of a replica that answers is applied. Open challenges expire and each tenant's sequence numbers
 jump, so that nothing is given twice. A majority of the replicas must answer, and none may have a leader.
 The command succeeds once they have elected one. Without --accept-loss, this only says who is waiting for whom,
-and whether the archive's backup has more than they do.`,
+and whether the archive's backup, a coordinator or a replica knows of entries that the force would give up.`,
 		Example: "  regioncheck replica force --credentials /var/lib/regioncheck-ledger --accept-loss",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -235,7 +235,7 @@ and whether the archive's backup has more than they do.`,
 			lines = append(lines, fmt.Sprintf("%s (%d verdicts on its disk) %s %s.", m.Name, m.Verdicts, state, strings.Join(missing, ", ")))
 		}
 		if len(stuck) > 0 {
-			if err := warnOfBackup(cmd, replicas); err != nil {
+			if err := cmp.Or(warnOfBackup(cmd, replicas), warnOfKnownLosses(cmd, replicas)); err != nil {
 				return err
 			}
 		}
@@ -258,6 +258,18 @@ func force(ctx context.Context, replicas *ledger.Client, names []string, without
 	err := replicas.ForceRecovery(ctx, names, without)
 	if unheard, ok := errors.AsType[ledger.UnheardError](err); ok {
 		return cmp.Or(without.check(unheard, "run this again"), err)
+	}
+	return err
+}
+
+func warnOfKnownLosses(cmd *cobra.Command, replicas *ledger.Client) error {
+	losses, err := replicas.ForeseeForce(cmd.Context())
+	if len(losses.Overruled) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "These replicas have applied entries that a force gives up, and their verdicts may have been returned: %s. "+
+			"To keep them, restore a backup of one of those instead.\n", strings.Join(losses.Overruled, ", "))
+	}
+	if losses.Lacked.Index > 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), lackedAdvice("these replicas lack", losses.Lacked))
 	}
 	return err
 }

@@ -35,8 +35,8 @@ func TestARestoreOfABackupFromBeforeARecoveryKeepsTheNodesThatRun(t *testing.T) 
 	o.cluster = "new"
 	o.startAll()
 	o.loseTheData()
-	o.refused("from before these credentials' authority", "restore tape --credentials new/nodes/l1 --data other --erasures-only")
-	o.must("restore tape --credentials new/nodes/l1 --data new-data/l1")
+	o.refused("from before these credentials' authority", "restore tape --credentials new/nodes/l1 --data other --erasures-only --accept-loss")
+	o.must("restore tape --credentials new/nodes/l1 --data new-data/l1 --accept-loss")
 	o.startAll()
 }
 
@@ -69,7 +69,7 @@ func TestAnErasedServerStaysErasedAfterARestore(t *testing.T) {
 	o.must("fleet remove private --tenant northline")
 	o.await("audit erase --subject private --tenant northline --yes")
 	o.loseTheData()
-	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
 	o.startAll()
 	require.NotContains(t, o.must("audit changes --tenant northline"), "private")
 
@@ -125,8 +125,8 @@ func TestARestoreThatLeavesOutARotationRefusesTheNewAuthoritysCredentials(t *tes
 	o.must("keys rotate authority")
 	o.must("nodes rotate l1")
 	o.loseTheData()
-	o.refused("from before these credentials' authority", "restore tape --credentials old/nodes/l1 --data other --erasures-only")
-	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+	o.refused("from before these credentials' authority", "restore tape --credentials old/nodes/l1 --data other --erasures-only --accept-loss")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
 }
 
 func TestARestoreRefusesToMakeALedgerThatNoCoordinatorWouldUse(t *testing.T) {
@@ -153,8 +153,8 @@ func TestARestoreRefusesToMakeALedgerThatNoCoordinatorWouldUse(t *testing.T) {
 		o.refused("l2's credentials have been revoked", "restore tape --credentials l2 --data unused --erasures old/nodes/l1/ledger-erasures.json"+flags)
 		require.NoDirExists(t, filepath.Join(o.dir, "unused"))
 	}
-	o.refused("removed or replaced every coordinator", "restore tape --credentials old/nodes/l1 --data other --erasures-only")
-	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+	o.refused("removed or replaced every coordinator", "restore tape --credentials old/nodes/l1 --data other --erasures-only --accept-loss")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
 }
 
 func TestNoRestoreReadsABackupThatIsBeingWritten(t *testing.T) {
@@ -167,7 +167,7 @@ func TestNoRestoreReadsABackupThatIsBeingWritten(t *testing.T) {
 	o.loseTheData()
 	lock, err := store.Lock(vfs.Default, filepath.Join(o.dir, "tape"))
 	require.NoError(t, err)
-	const restore = "restore tape --credentials old/nodes/l1 --data old-data/l1"
+	const restore = "restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss"
 	o.refused("another command is using tape", restore)
 	o.refused("another command is using tape", "recover tape new --recovery-key old/recovery.key --data new-data/l1 --accept-loss")
 	require.NoError(t, lock.Close())

@@ -47,7 +47,7 @@ func TestAReplicaRefusesRevokedCertificatesBeforeAnyCoordinatorRuns(t *testing.T
 	state.Cluster.Revoked = nil
 	require.NoError(t, state.Save(folder))
 	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old/nodes/c1")))
-	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
 	o.startNodes()
 	o.await("replica status --credentials old/nodes/l1")
 	o.refused("bad certificate", "replica status --credentials retired")

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,4 +159,60 @@ func TestAForceFailsBesideALostMajorityThoughNoReplicaIsWaiting(t *testing.T) {
 	stuck, err := stuckAmong([]ledger.Member{{Name: "l1", Up: true, Leads: true}, {Name: "l2", Up: true, Led: true}, {Name: "l3"}})
 	require.NoError(t, err)
 	require.Empty(t, stuck)
+}
+
+// The first follower is down while c1 returns a verdict. Then the other two replicas lose their disks.
+func TestASurvivorThatIsBehindACoordinatorNamesTheLoss(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		b := &blackout{Cluster: ledgertest.Start(t, 3), t: t, disk: vfs.NewMem()}
+		leader, followers := b.Roles()
+		survivor, emptied := followers[0], followers[1]
+		b.Client().Close()
+		c1, stop := b.coordinator(b.disk)
+		_, err := c1.Head(t.Context(), "north")
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		survivor.Kill()
+		_, err = c1.Save(t.Context(), ledger.Proposal{
+			ID: wire.ChallengeID{1}, Tenant: "north", Subject: "ann", Epoch: ledgertest.Now(c1).Epoch, ExpiresMs: math.MaxInt64, Body: []byte("verdict"),
+		})
+		require.NoError(t, err)
+		leader.Kill()
+		emptied.Wipe()
+		stop()
+		survivor.Coordinators = []string{"c1"}
+		survivor.Start()
+		operator, tape := b.NewClient(identity.Ledger), t.TempDir()
+		advice := func() string {
+			_, err := backup.TakeSurvivors(t.Context(), operator, vfs.Default, tape, nil, func(_, _ uint64) {})
+			require.NoError(t, err)
+			short, err := backup.ShortfallOf(t.Context(), vfs.Default, tape, nil, nil)
+			require.NoError(t, err)
+			return strings.Join((&lossFlags{short: short}).shortfallAdvice(), "\n")
+		}
+		require.Contains(t, advice(), "had not heard them: c1")
+		b.coordinator(b.disk)
+		require.Contains(t, advice(), "A coordinator was given entries that the backup lacks")
+
+		emptied.Start()
+		time.Sleep(time.Second)
+		losses, err := operator.ForeseeForce(t.Context())
+		require.NoError(t, err)
+		require.Positive(t, losses.Lacked.Index)
+	})
+}
+
+func TestASurvivorThatHasEveryMarkNamesNoLoss(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		b, tape := newBlackout(t, false), t.TempDir()
+		b.coordinator(b.disk)
+		_, err := backup.TakeSurvivors(t.Context(), b.operator, vfs.Default, tape, nil, func(_, _ uint64) {})
+		require.NoError(t, err)
+		short, err := backup.ShortfallOf(t.Context(), vfs.Default, tape, nil, nil)
+		require.NoError(t, err)
+		require.Zero(t, short)
+		losses, err := b.operator.ForeseeForce(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, losses)
+	})
 }

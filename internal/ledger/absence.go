@@ -106,11 +106,11 @@ func (c *Client) awaitUnbrokenTime(ctx context.Context, from leaderTime) bool {
 	return false
 }
 
-// Absent reports whether the client is in an absence, or has yet to learn others' marks after one.
+// Absent reports whether the client is in an absence, or has yet to learn others' marks after one, or to tell them of a new history.
 func (c *Client) Absent() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.absences.held() || c.absences.underWay(time.Now())
+	return c.absences.held() || c.absences.underWay(time.Now()) || c.histories.untold(c.view.History)
 }
 
 func (a *absences) held() bool { return a.vouched != a.ended }

@@ -32,6 +32,8 @@ type Client struct {
 	closed chan struct{}
 	memory memory
 	kept   atomic.Pointer[keptMarks]
+	// histories holds replies back after a force or a restore.
+	histories historyGuard
 	// worker is set by AsWorker.
 	worker atomic.Bool
 	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.

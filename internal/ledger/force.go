@@ -70,17 +70,52 @@ func (c *Client) HearBackup(ctx context.Context) (entry.BackupFinding, error) {
 	if err != nil {
 		return entry.BackupFinding{}, err
 	}
-	order := entry.ForceOrder{HearBackup: true}
-	for _, m := range status.Members {
-		if m.Up && !m.Excluded && takesOrders(m) {
-			order.With = append(order.With, m.Name)
-		}
-	}
+	order := entry.ForceOrder{HearBackup: true, With: takingOrders(status)}
 	reply, err := c.sendOrder(ctx, order)
 	if err != nil && reply.Backup.Failure == "" {
 		reply.Backup.Failure = err.Error()
 	}
 	return reply.Backup, nil
+}
+
+// ForceLosses are those that a force is known to cause, besides whatever the absent replicas hold.
+type ForceLosses struct {
+	// Overruled names the replicas that answer, and have applied entries that would be given up.
+	Overruled []string
+	// Lacked is a coordinator's mark that no replica of the force has, or is zero.
+	Lacked entry.Mark
+}
+
+// ForeseeForce changes nothing. It needs a replica's identity.
+func (c *Client) ForeseeForce(ctx context.Context) (losses ForceLosses, err error) {
+	status, err := c.AwaitMarks(ctx)
+	if err != nil {
+		return losses, err
+	}
+	reply, _ := c.sendOrder(ctx, entry.ForceOrder{With: takingOrders(status)}) // A replica that refuses this refuses the force too, and says why.
+	losses.Overruled = reply.Overruled
+	var lacked []entry.Mark
+	for _, m := range status.Members {
+		if m.Up && m.Excluded {
+			losses.Overruled = append(losses.Overruled, m.Name)
+		} else if m.Up {
+			lacked = append(lacked, m.Lacks)
+		}
+	}
+	if len(lacked) > 0 && !slices.Contains(lacked, entry.Mark{}) {
+		losses.Lacked = slices.MaxFunc(lacked, entry.Mark.Compare)
+	}
+	return losses, nil
+}
+
+// takingOrders names the replicas that can take part in a force.
+func takingOrders(status Status) (names []string) {
+	for _, m := range status.Members {
+		if m.Up && !m.Excluded && takesOrders(m) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 func takesOrders(m Member) bool { return m.Supports >= min(version.V3, version.Newest) }

@@ -133,8 +133,11 @@ func (k *keptMarks) latest() entry.Mark {
 	return k.own
 }
 
-// keep returns nil once the file has one of the client's own marks, or a later one.
+// keep returns nil once the file has one of the client's own marks, or a later one, and the witnesses know of its history.
 func (c *Client) keep(ctx context.Context, mark entry.Mark) error {
+	if err := c.histories.await(ctx, mark.History()); err != nil {
+		return err
+	}
 	return c.kept.Load().await(ctx, func(k *keptMarks) bool { return mark.Compare(k.own) <= 0 })
 }
 
@@ -142,6 +145,9 @@ func (c *Client) keep(ctx context.Context, mark entry.Mark) error {
 // that came back for its verdict would wait each time as long as it did at first. An earlier mark may be past the verdict too.
 func (c *Client) keepRead(ctx context.Context, verdicts []Saved) error {
 	mark := c.memory.latest()
+	if err := c.histories.await(ctx, mark.History()); err != nil {
+		return err
+	}
 	return c.kept.Load().await(ctx, func(k *keptMarks) bool {
 		return mark.Compare(k.own) <= 0 || !slices.ContainsFunc(verdicts, func(v Saved) bool { return v.Seq > k.numbered[v.Tenant] })
 	})

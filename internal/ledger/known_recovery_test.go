@@ -103,27 +103,3 @@ func TestKnownAnUpgradedClonesCredentialsRaiseTheRealClustersVersion(t *testing.
 		knowntest.Fails(t, "clone-credentials-raise-version", func(t require.TestingT) { require.False(t, finished) })
 	})
 }
-
-func TestKnownTheReplicasThatARestoreGaveUpDoNotResumeOnTheirOwnDisks(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 3)
-		save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
-		tape := backUp(t, cluster)
-		leader, followers := cluster.Roles()
-		survivor, other := followers[0], followers[1]
-		survivor.Kill()
-		time.Sleep(6 * time.Second) // It is suspended.
-		cluster.Client().Close()
-		ledgertest.PowerCut(100, leader, other)
-		survivor.Wipe()
-		_, err := restore(t, tape, survivor)
-		require.NoError(t, err)
-
-		leader.Start()
-		other.Start()
-		unaware := ledger.NewClient(cluster.Authority.Issue(identity.Coordinator, "unaware"), []string{leader.Addr, other.Addr})
-		defer unaware.Close()
-		_, err = unaware.Head(within(t, 10*time.Second), "north")
-		knowntest.Fails(t, "given-up-replica-beside-an-old-disk", func(t require.TestingT) { require.Error(t, err) })
-	})
-}

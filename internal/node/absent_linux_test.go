@@ -186,6 +186,6 @@ func deniesAVerdictAfterARollback(t *testing.T, unaware, aware []string) bool {
 func TestAFewVerifiersAreNoWitnessAgainstARollback(t *testing.T) {
 	t.Parallel()
 	simtest.Run(t, "in fake time", func(t *testing.T) {
-		require.False(t, deniesAVerdictAfterARollback(t, []string{"v1", "v2"}, []string{"v3", "v4", "v5"}))
+		require.False(t, deniesAVerdictAfterARollback(t, []string{"v1", "v2", "v3"}, []string{"v4", "v5"}))
 	})
 }

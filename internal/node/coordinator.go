@@ -106,7 +106,8 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
 		return err
 	}
-	p.roster.Witness().TellHalf(ctx, peers)
+	client.GuardHistories(ctx, func(ctx context.Context) { p.roster.Witness().TellNewHistory(ctx, n.otherCoordinators(p)) })
+	p.roster.Witness().TellAtStart(ctx, peers)
 	client.GuardAbsences(ctx, func(ctx context.Context) { p.roster.Witness().Relearn(ctx, n.otherCoordinators(p)) })
 	p.spreader = spread.New(n.id, p.catalog)
 	defer p.spreader.Close()

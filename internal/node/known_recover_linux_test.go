@@ -43,11 +43,11 @@ func TestKnownTheOldDiskOfARemovedReplicaServesIfMostVerifiersKnowNoBetter(t *te
 		time.Sleep(10 * time.Second)
 		return c.denies(verdict)
 	}
-	simtest.Run(t, "one verifier", func(t *testing.T) {
-		require.False(t, deniesWith(t, "v1"))
+	simtest.Run(t, "too few verifiers", func(t *testing.T) {
+		require.False(t, deniesWith(t, "v1", "v2", "v3"))
 	})
 	simtest.Run(t, "most verifiers", func(t *testing.T) {
-		denied := deniesWith(t, "v1", "v2", "v3")
+		denied := deniesWith(t, "v1", "v2", "v3", "v4")
 		knowntest.Fails(t, "k10-removed-replicas-old-disks", func(t require.TestingT) { require.False(t, denied) })
 	})
 }

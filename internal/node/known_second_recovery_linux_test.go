@@ -86,7 +86,7 @@ func recoverOnce(t *testing.T, archive *packtest.Archive, dir string, replacesKe
 	c.takeCredentials(made)
 	replica.Bucket = withoutBases{archive}
 	c.runWith("l1", replica)
-	for _, name := range []string{"c1", "v1", "v2", "v3"} {
+	for _, name := range []string{"c1", "v1", "v2", "v3", "v4"} {
 		c.run(name)
 	}
 	c.await("nodes", "list")

@@ -6,4 +6,7 @@
 - **Cause,** as another model traced it: c does state its problem. Sixteen steps after each force it stops, and says to move its folder aside and start it on an empty one.
   When that force's order lapses, after `orderTicks` (400), it opens its folder again, and says nothing for four steps. `operate` looks at the replicas every 400 steps, so it looked just then, and forced again each time.
 - **So the ledger is not stuck.** In that seed, emptying c as it says brings service back, with no violation. The known issue was deleted, and with it a test that only played the seed.
-- **Left:** `operate` is unchanged, so that seed still fails. It should look at another interval than `orderTicks`. And c had applied eight entries that a's log, from an earlier force, lacks. Whether that force named them as lost was not checked.
+- **The simulation** now looks every 390 steps, which is less time than before. With that alone the seed passes on 0.8.0's code. `TestOperationsWithManyForcesInARowEndInService` plays it again, though later changes have given it another course.
+- **The loss was not named.** c had applied eight entries that a's log lacks. That log ended in an earlier force which had never committed, and so was the best. The command only said who was waiting for whom.
+  Now the replica with the best log names each peer whose applied entries it lacks, and the command prints those, with any that are shut out, before it asks for `--accept-loss`. The test is `TestAForceNamesAReplicaWhoseAppliedEntriesItGivesUp`.
+- **Not built:** keeping the part that the two logs share. A peer shows only its last applied entry, and in that seed a's log had nothing of that entry's term.

@@ -14,4 +14,4 @@ With every known coordinator's marks in hand, it does not wait 2 s for the other
 **Cost.** Every coordinator is absent in an outage of the ledger, so each then calls the verifiers' roll three times before it serves. While most verifiers are dead, and there are several coordinators, an outage lasts 3 s longer,
 and a restart of most replicas serves nobody until half of the verifiers are back or a coordinator is started with `--without-witness`.
 
-**Test.** `TestCoordinatorsThatWereAllAbsentNeedHalfOfTheVerifiers`.
+**Test.** `TestCoordinatorsThatWereAllAbsentNeedAQuorumOfTheVerifiers`.

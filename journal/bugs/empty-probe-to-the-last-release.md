@@ -22,6 +22,6 @@ A follower with a wrong committed entry can never pass that. Every greeting and 
 
 **Cost.** Until `upgrade finish`, a follower that did not vote for a new leader, or whose tail is replaced, counts up to a heartbeat and a round trip later. There is none after that.
 
-**Left.** A leader that itself runs 0.7.0 has that release's gap, for entries that a follower of 0.7.0 has committed and not applied. The runbook says to switch off the replicas that a force leaves out.
+**Left.** A leader that itself runs 0.7.0 has that release's gap, for entries that a follower of 0.7.0 has committed and not applied. No later release can mend that program. Release 0.9.0 needs cluster version 4, at which no node of 0.7.0 runs, so none of its clusters has the gap.
 
 **Tests.** `TestAFollowerOfTheLastReleaseDoesNotCountForWhatAForceGaveUp` and `TestRandomFaultsAndForcesInMidUpgrade`. Their followers are this release's, with its comparison turned off. None plays a force with 0.7.0's program.

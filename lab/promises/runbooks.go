@@ -65,8 +65,10 @@ func (d *drill) recovery(command, backup string, args ...string) []byte {
 	exit, ended := errors.AsType[*exec.ExitError](err)
 	refused := ended && exit.ExitCode() == 3
 	lacksArchive := refused && d.site.bucket != nil && !slices.Contains(args, "--archive") && strings.Contains(err.Error(), "had the archive "+d.site.bucket.url)
+	wentOn := refused && command == "restore" && strings.Contains(err.Error(), "The ledger went on after the backup")
 	if setsAside || !d.leaderless {
-		d.observe(command+" needs --accept-loss only to set verdicts aside, or to go without its archive", refused == (setsAside || lacksArchive), err)
+		d.observe(command+" needs --accept-loss only to set verdicts aside, to give up later entries, or to go without its archive",
+			refused == (setsAside || lacksArchive || wentOn), err)
 	}
 	if refused {
 		return d.run(append(args, "--accept-loss")...)

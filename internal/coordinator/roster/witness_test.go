@@ -26,7 +26,7 @@ func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
 	_, unlearnt := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c3"), Marks: &marks{}})
 	told := &marks{}
 	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c2"), Marks: told})
-	r.Expect([]string{"den-1", "den-2"})
+	r.Expect([]string{"den-1", "den-2", "den-3", "den-4"})
 	r.book.RequireWitness()
 	returns := func(within time.Duration, peers ...string) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), within)
@@ -39,13 +39,15 @@ func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
 	require.Equal(t, []string{"mark of c1"}, told.all())
 	require.False(t, returns(relearnLimit+2*witnessPause, peerAddr, unlearnt), "nobody speaks for c3")
 
-	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, addr)
-	require.False(t, returns(relearnLimit/2, unlearnt), "den-1 may have been cut off too")
-	require.True(t, returns(patience, unlearnt), "den-2 may be dead")
+	for _, name := range []string{"den-1", "den-2", "den-3"} {
+		go beating(t.Context(), authority.Issue(identity.Verifier, name), 1, addr)
+	}
+	require.False(t, returns(relearnLimit/2, unlearnt), "they may have been cut off too")
+	require.True(t, returns(patience, unlearnt), "den-4 may be dead")
 }
 
 // A third coordinator may have been added since either read the catalog, and only the verifiers would have its marks.
-func TestCoordinatorsThatWereAllAbsentNeedHalfOfTheVerifiers(t *testing.T) {
+func TestCoordinatorsThatWereAllAbsentNeedAQuorumOfTheVerifiers(t *testing.T) {
 	t.Parallel()
 	authority := identitytest.New(t)
 	var present atomic.Bool
@@ -56,7 +58,7 @@ func TestCoordinatorsThatWereAllAbsentNeedHalfOfTheVerifiers(t *testing.T) {
 	peer.Learn(t.Context(), nil)
 	told := &marks{}
 	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c1"), Marks: told})
-	r.Expect([]string{"den-1", "den-2"})
+	r.Expect([]string{"den-1", "den-2", "den-3", "den-4"})
 	r.book.RequireWitness()
 	returns := func(within time.Duration) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), within)
@@ -71,8 +73,10 @@ func TestCoordinatorsThatWereAllAbsentNeedHalfOfTheVerifiers(t *testing.T) {
 	require.Contains(t, told.all(), "mark of c2")
 
 	present.Store(false)
-	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, addr)
-	require.True(t, returns(patience), "den-2 may be dead")
+	for _, name := range []string{"den-1", "den-2", "den-3"} {
+		go beating(t.Context(), authority.Issue(identity.Verifier, name), 1, addr)
+	}
+	require.True(t, returns(patience), "den-4 may be dead")
 }
 
 func TestACoordinatorThatMayHaveMissedVerdictsIsNoWitness(t *testing.T) {
@@ -161,9 +165,11 @@ func TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny(t *testing.T)
 		recovered, want bool
 	}{
 		"two of five have notes":             {"mark", 2, 1, false, false},
-		"three have notes":                   {"mark", 3, 1, false, true},
+		"three have notes":                   {"mark", 3, 1, false, false},
+		"four have notes":                    {"mark", 4, 1, false, true},
 		"two have none":                      {"mark", 2, 0, true, false},
-		"most have none":                     {"mark", 3, 0, false, true},
+		"three have none":                    {"mark", 3, 0, false, false},
+		"four have none":                     {"mark", 4, 0, false, true},
 		"the coordinator has lost its marks": {"", 1, 0, false, false},
 		"a recovered one has no mark yet":    {"", 1, 0, true, true},
 	} {

@@ -54,7 +54,7 @@ func (b *Book) ask(ctx context.Context, addr string) (hearing beat.Hearing, note
 		}
 	}
 	if vouches = noted && !absent && errors.Is(err, io.EOF); vouches { // It has notes only once it has learnt.
-		b.heardCoordinator.Store(true)
+		b.vouchings.Add(1)
 	}
 	return hearing, noted, vouches
 }

@@ -1,8 +1,12 @@
 // Package witness is a coordinator's evidence that the ledger has not been rolled back.
 //
 // A coordinator's own machine may have been put back with the replicas'. So it takes the ledger's word only once
-// it has heard a witness: half of the verifiers, which keep marks, or a coordinator that has heard them. Fewer verifiers
+// it has heard a witness: a quorum of the verifiers, which keep marks, or a coordinator that has heard them. Fewer verifiers
 // could have been away with it, while all that know better are out of reach.
+//
+// The same keeps two histories from serving, when the replicas that a force or a restore gave up start again. A coordinator of
+// either leaves its mark with a quorum before it serves, and any two quorums share two verifiers, of which only one may lie.
+// So the second to start is shown the first one's mark, and its ledger lacks that.
 package witness
 
 import (
@@ -73,9 +77,11 @@ type Book struct {
 	cfg   Config
 	fleet Fleet
 
-	needsWitness, heardCoordinator, heardNotes, heardVerifiers atomic.Bool
-	// halfOf is how many verifiers there were, if half of them were the witness.
-	halfOf atomic.Int64
+	needsWitness, heardNotes, heardVerifiers atomic.Bool
+	// vouchings counts the times that another coordinator has been a witness.
+	vouchings atomic.Int64
+	// quorumOf is how many verifiers there were, if a quorum of them was the witness.
+	quorumOf atomic.Int64
 
 	opening sync.Mutex
 	opened  map[[32]byte]bool // digests of notes
@@ -100,13 +106,14 @@ func (b *Book) WitnessIsRequired() bool { return b.needsWitness.Load() }
 
 // Witnessed reports whether a witness has been heard, or none is needed.
 func (b *Book) Witnessed() bool {
-	if !b.needsWitness.Load() || b.heardCoordinator.Load() || b.heardVerifiers.Load() {
+	if !b.needsWitness.Load() || b.vouchings.Load() > 0 || b.heardVerifiers.Load() {
 		return true
 	}
 	census := b.fleet.Census()
-	if b.heardNotes.Load() && b.areEnough(census.Heard, census.Heard+census.Missing) {
+	all := census.Heard + census.Missing
+	if b.heardNotes.Load() && b.areEnough(census.Heard, all) {
 		if !b.oneWillDo() {
-			b.halfOf.Store(int64(census.Heard + census.Missing))
+			b.quorumOf.Store(int64(all))
 		}
 		b.heardVerifiers.Store(true)
 		return true
@@ -114,18 +121,21 @@ func (b *Book) Witnessed() bool {
 	return b.noNotesAreKept(census)
 }
 
+// quorum is the least number of verifiers of which any two sets share two, or all if there are fewer than three.
+func quorum(all int) int { return min(all, (all+3)/2) }
+
 // areEnough reports whether so many verifiers can speak for all.
 func (b *Book) areEnough(heard, all int) bool {
-	return 2*heard >= all || heard > 0 && b.oneWillDo()
+	return heard >= quorum(all) || heard > 0 && b.oneWillDo()
 }
 
 func (b *Book) oneWillDo() bool { return b.cfg.OneWillDo != nil && b.cfg.OneWillDo() }
 
-// noNotesAreKept reports whether a verifier has come, and it is no use to wait for one that has notes: most verifiers have
+// noNotesAreKept reports whether a verifier has come, and it is no use to wait for one that has notes: a quorum has
 // come without any, or this is a recovered cluster's coordinator, with no mark that it could have left.
 func (b *Book) noNotesAreKept(census Census) bool {
 	anyCame := census.Heard > 0 || b.heardNotes.Load()
-	return anyCame && (census.Heard > census.Missing || len(b.cfg.Marks.Mark()) == 0 && b.oneWillDo())
+	return anyCame && (census.Heard >= quorum(census.Heard+census.Missing) || len(b.cfg.Marks.Mark()) == 0 && b.oneWillDo())
 }
 
 // Await reports whether a witness was heard before ctx ended. The other coordinators are at addrs.
@@ -146,12 +156,12 @@ func (b *Book) Await(ctx context.Context, addrs []string) bool {
 }
 
 func (b *Book) warnOfNoWitness() {
-	b.cfg.Log.Warn("answering nothing until half of the verifiers or another coordinator show that the ledger has not been rolled back; " +
+	b.cfg.Log.Warn("answering nothing until a quorum of the verifiers or another coordinator show that the ledger has not been rolled back; " +
 		"if they are gone for good, start with --without-witness")
 }
 
 // Relearn returns once Config.Marks has been told what the other coordinators, which are at addrs, have been given until now.
-// All of them can tell that if one is not absent, and so can all verifiers. Failing both, it takes the verifiers that answer, but needs half.
+// All of them can tell that if one is not absent, and so can all verifiers. Failing both, it takes the verifiers that answer, but needs a quorum.
 // Absent coordinators are not enough: another may have been added since any of them read the catalog.
 func (b *Book) Relearn(ctx context.Context, addrs []string) {
 	verifiers := b.witnesses()
@@ -175,7 +185,7 @@ func (b *Book) Relearn(ctx context.Context, addrs []string) {
 	go func() {
 		defer told()
 		asking.Wait()
-		// With every known coordinator's notes, there is no need to wait for more than half of the verifiers.
+		// With every known coordinator's notes, there is no need to wait for more than a quorum of the verifiers.
 		for len(addrs) > 0 && vouched.Err() == nil && !b.hearEnough(vouched, verifiers, 0) {
 			_ = sleep.For(vouched, witnessPause) // The loop sees why it ended.
 		}

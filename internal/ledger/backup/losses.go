@@ -23,6 +23,8 @@ type Losses struct {
 	Shipped bool
 	// Unchecked are removals that the backup lacks, and that would not be applied because they have no checksum.
 	Unchecked []entry.Removal
+	// End is the backup's last entry, confirmed or not.
+	End entry.Position
 }
 
 // Foresee returns the losses of a restore with these lists of erasures, which may be nil. joined are the replicas that those
@@ -33,11 +35,13 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note, join
 		return losses, err
 	}
 	members, founding := snap.Membership, snap.Term(1)
+	losses.End = snap.Last()
 	var made store.Note
 	if made.Removals, err = snap.Removals(); err != nil {
 		return losses, err
 	}
 	unconfirmed, err := m.walkConfirmed(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+		losses.End = position(e)
 		if members = members.After(e); e.GetIndex() == 1 {
 			founding = e.GetTerm()
 		}
@@ -47,6 +51,9 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note, join
 	})
 	if err != nil {
 		return losses, err
+	}
+	if len(unconfirmed) > 0 {
+		losses.End = position(unconfirmed[len(unconfirmed)-1])
 	}
 	for _, replica := range members.Replicas {
 		joined = append(slices.Clip(joined), replica.Name)

@@ -12,6 +12,7 @@ import (
 
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -36,6 +37,9 @@ type manifest struct {
 	Source Source `json:"source,omitzero"`
 	// Unheard names the coordinators whose marks might confirm some of the unconfirmed entries. 0.5.1 kept none.
 	Unheard []string `json:"unheard,omitempty"`
+	// Silent and Lacks are as in a Shortfall. A run that a leader confirms has neither.
+	Silent []string   `json:"silent,omitempty"`
+	Lacks  entry.Mark `json:"lacks,omitzero"`
 	// DoubtedAfter, unless it is 0, is the entry after which a restore takes the log for unconfirmed too. Only release 0.7.0
 	// sets it, in the backup of a replica whose last entries the others may have given up.
 	DoubtedAfter uint64 `json:"doubted_after,omitzero"`

@@ -77,6 +77,7 @@ func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Pro
 	if err != nil {
 		return Restored{}, err
 	}
+	to.After = max(to.After, m.Lacks.LastHistory()) // The restore gives that mark up.
 	lock, err := store.Lock(to.FS, to.Dir)
 	if err != nil {
 		return Restored{}, err

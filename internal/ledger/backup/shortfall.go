@@ -25,12 +25,16 @@ type Shortfall struct {
 	UnreadArchive store.ArchiveRecord
 	// MissingPacks names those that it leaves to the archive, and that are not there.
 	MissingPacks []string
+	// Lacks is a coordinator's mark that the replicas lacked when they were copied, with no leader. Silent names the
+	// coordinators that they had not heard, which may have had such a mark.
+	Lacks  entry.Mark
+	Silent []string
 }
 
 // ShortfallOf compares a backup with its archive. The lists tell which packs have expired since. Either may be nil.
 func ShortfallOf(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, lists *store.Note) (Shortfall, error) {
 	m, snap, err := readBackup(fs, dir)
-	short := Shortfall{Unfinished: m.Source == FromNowhere, Faults: m.Faults}
+	short := Shortfall{Unfinished: m.Source == FromNowhere, Faults: m.Faults, Lacks: m.Lacks, Silent: m.Silent}
 	if err != nil {
 		return short, err
 	}

@@ -125,9 +125,11 @@ func (t *taker) finish(ctx context.Context) error {
 	t.Entries, t.Unpurged = t.manifest.Entries, t.Unpurged || t.snapshot.Rev < t.front.Purged
 	t.manifest.Source = FromLeader
 	if t.Complete {
-		t.manifest.Faults = nil
+		t.manifest.Faults, t.manifest.Silent, t.manifest.Lacks = nil, nil, entry.Mark{}
 	} else {
 		t.manifest.Source = t.leaderless
+		// No other replica has applied more than the front, so the backup lacks a mark if that one does.
+		t.manifest.Silent, t.manifest.Lacks = t.front.Unheard, t.front.Lacks
 		err = errors.Join(err, t.takeLists(ctx))
 	}
 	return errors.Join(err, unfound, t.takeUnconfirmed(ctx))

@@ -86,3 +86,40 @@ func TestAForceGoesOnWithoutTheReplicaThatStatusNames(t *testing.T) {
 	require.NoError(t, force(true))
 	require.NoError(t, force(false))
 }
+
+func TestAForceNamesAReplicaWhoseAppliedEntriesItGivesUp(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	emptied, behind, ahead := m[0], m[1], m[2]
+	overruled := func() []string {
+		var replies []entry.ForceReply
+		for _, each := range []*machine{behind, ahead} {
+			reply, err := s.order(each, entry.ForceOrder{With: s.names(s.machines...)}, s.clock())
+			require.NoError(t, err)
+			replies = append(replies, reply)
+		}
+		return entry.JoinForceReplies(replies).Overruled
+	}
+	s.crash(behind)
+	require.True(t, s.commits(50))
+	s.run(10)
+	s.crash(emptied)
+	s.powerCut(behind, ahead)
+	s.packets = nil
+	s.run(50)
+	require.Empty(t, overruled(), "the best log has all")
+
+	// A force without the replica that is ahead writes its first entry, and commits nothing.
+	s.crash(ahead)
+	s.forget(emptied, &disk{})
+	s.blocked = func(_, _ string, sent Message) bool { return hasEntries(sent) }
+	s.run(50)
+	s.force(emptied)
+	s.force(behind)
+	founded := end(ahead.disk.entries).History()
+	require.True(t, s.until(200, func() bool { return end(behind.disk.entries).History() != founded }))
+	s.crash(emptied)
+	s.powerCut(behind, ahead)
+	s.packets = nil
+	s.run(50)
+	require.Equal(t, []string{ahead.name}, overruled())
+}

@@ -484,7 +484,8 @@ func operate(seed uint64, founders, spares int, without safeguard, options ...fu
 	}
 	s.loss, s.lateness, s.blocked = 0, 0, nil
 	for tries := 0; s.violation == nil && without != conflictCheck; tries++ { // without it, Raft probes for ever
-		if s.revive(); s.serves(400) {
+		// At the interval at which orders lapse, it could look each time just when a replica has reopened, and states no problem.
+		if s.revive(); s.serves(orderTicks - 10) {
 			break
 		}
 		s.tellOfLeaders()
@@ -542,6 +543,11 @@ func TestRandomOperations(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This seed once left a replica with entries that a force had given up, and an operator who never saw it say so.
+func TestOperationsWithManyForcesInARowEndInService(t *testing.T) {
+	require.NoError(t, operate(920050, 1, 2, nothing).violation)
 }
 
 func TestEachSafeguardIsNeeded(t *testing.T) {

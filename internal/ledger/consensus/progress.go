@@ -42,6 +42,9 @@ func ReadProgress(r *codec.Reader) Progress {
 // History returns that of the noted term.
 func (p Progress) History() entry.History { return entry.HistoryOf(p.term) }
 
+// Applied returns the last entry that the replica had applied.
+func (p Progress) Applied() entry.Position { return p.applied }
+
 // Before returns what must be noted in place of p before the writes begin. A crash in the middle of them must leave
 // neither a good log that is behind its note, nor part of a lost log that passes for whole.
 func (p Progress) Before(writes []Write) Progress {

@@ -28,6 +28,8 @@ type ForceReply struct {
 	// History is one that the force could begin, if the replica is stuck. Best is the best log that it sees.
 	History History  `json:"history,omitzero"`
 	Best    Position `json:"best,omitzero"`
+	// Overruled names the replicas that answer, and have applied entries which that log lacks. The force gives those up.
+	Overruled []string `json:"overruled,omitempty"`
 	// Led says that it has a leader in the order's history.
 	Led bool `json:"led,omitzero"`
 
@@ -58,6 +60,7 @@ func (f BackupFinding) join(other BackupFinding) BackupFinding {
 func JoinForceReplies(replies []ForceReply) (joined ForceReply) {
 	for _, reply := range replies {
 		joined.Unheard = append(joined.Unheard, reply.Unheard...)
+		joined.Overruled = append(joined.Overruled, reply.Overruled...)
 		joined.History = max(joined.History, reply.History)
 		joined.NoCoordinator = joined.NoCoordinator || reply.NoCoordinator
 		joined.Backup = joined.Backup.join(reply.Backup)
@@ -67,7 +70,8 @@ func JoinForceReplies(replies []ForceReply) (joined ForceReply) {
 		}
 	}
 	slices.Sort(joined.Unheard)
-	joined.Unheard = slices.Compact(joined.Unheard)
+	slices.Sort(joined.Overruled)
+	joined.Unheard, joined.Overruled = slices.Compact(joined.Unheard), slices.Compact(joined.Overruled)
 	return joined
 }
 

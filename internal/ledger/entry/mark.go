@@ -22,6 +22,22 @@ func (m Mark) Compare(other Mark) int {
 	return cmp.Or(cmp.Compare(m.History().Floor(), other.History().Floor()), cmp.Compare(m.Index, other.Index))
 }
 
+// clocksDifferMs is how far the ledger's time can be ahead of most clocks.
+const clocksDifferMs = 2000
+
+// GivenUpBy reports whether the operator who began a history accepted the loss of the marked command. That covers only what
+// had been committed by then, and a history's number is that time. A replaced ledger may start again later, and return more.
+//
+// A wrong clock can make a mark look later than it is. The ledger then stops, and a restore ends that. It never loses anything more.
+func (m Mark) GivenUpBy(h History) bool {
+	return h.Replaces(m.History()) && m.TimeMs <= int64(h)+clocksDifferMs
+}
+
+// LastHistory returns the latest history that a restore must follow if it is to give the mark up, whatever its own clock says.
+func (m Mark) LastHistory() History {
+	return max(m.History(), min(History(max(m.TimeMs-clocksDifferMs, 0)), lastRecovery))
+}
+
 // Names reports whether an entry at the mark's index, with this term and data, is the marked command.
 func (m Mark) Names(term uint64, data []byte) bool {
 	command, err := DecodeCommand(data)

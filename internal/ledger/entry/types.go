@@ -211,8 +211,10 @@ type Member struct {
 	Applied uint64  `json:"applied"`
 	// Unconfirmed counts, while it has no leader, the entries of its log that it does not know to be committed.
 	Unconfirmed uint64 `json:"unconfirmed,omitzero"`
-	// Unheard names the coordinators whose marks might confirm some of those. 0.5.1 does not say.
+	// Unheard names the coordinators whose marks, while it has no leader, might confirm some of those or show that it lacks others.
 	Unheard []string `json:"unheard,omitempty"`
+	// Lacks is a mark of entries that it does not have, if a coordinator has shown one while the ledger could not serve.
+	Lacks Mark `json:"lacks,omitzero"`
 	// HalfForced says that a force was begun, and cannot finish by itself.
 	HalfForced bool `json:"half_forced,omitzero"`
 	// StandsBy says that it is a spare which no ledger has called on, and so can only guess at the members.

@@ -38,7 +38,9 @@ func (e *engine) force(c *call, request []byte) ([]byte, error) {
 	}
 	var reply entry.ForceReply
 	var refusal error
-	if !e.post(func() { reply, refusal = e.node.Force(order, time.Unix(0, int64(e.clock.Read().Wall))) }) {
+	// The operator gives up the marks that the log lacks, so the new history must be later than those, even on a clock that is behind.
+	now := time.UnixMilli(max(e.clock.Read().Wall.Milliseconds(), int64(e.rollback.unmatched(true).LastHistory())+1))
+	if !e.post(func() { reply, refusal = e.node.Force(order, now) }) {
 		return nil, errStopped
 	}
 	if refusal != nil {

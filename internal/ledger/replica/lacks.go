@@ -21,6 +21,17 @@ const (
 var errLacks = errors.New("the ledger has been rolled back, and lacks entries that a coordinator was given: " +
 	"bring back the newer disks, or take a backup and restore it")
 
+var errOutlived = errors.New("the ledger that a restore or a force replaced has run again since, and a coordinator was given entries that this one lacks: " +
+	"erase nothing, take a backup of each of the two, and restore the one that you keep")
+
+// whyLacking explains a mark that a log of the given history lacks.
+func whyLacking(m entry.Mark, history entry.History) error {
+	if history.Replaces(m.History()) {
+		return errOutlived
+	}
+	return errLacks
+}
+
 // lacks has the mark that every request must be checked against, until the log has it or a later history has begun.
 // Replicas pass it on in their announcements, so that the next leader has it too.
 type lacks struct {
@@ -40,7 +51,7 @@ func (g *rollbackGuard) noteLacking(m entry.Mark) {
 		return
 	}
 	if honoured, _ := g.honours(m); !honoured { // After an error it is looked for again.
-		g.log.Error(errLacks.Error(), "entry", m.Index)
+		g.log.Error(whyLacking(m, g.history()).Error(), "entry", m.Index)
 		g.setLacking(&m, m.Append(nil))
 	}
 }
@@ -70,6 +81,17 @@ func (g *rollbackGuard) lacking() []entry.Mark {
 		g.setLacking(nil, nil)
 	}
 	return nil
+}
+
+// unmatched returns the mark that a leader lacks, or the zero Mark. With no leader, it may be one that a coordinator has only told.
+func (g *rollbackGuard) unmatched(leaderless bool) entry.Mark {
+	if lacking := g.lacking(); len(lacking) > 0 {
+		return lacking[0]
+	}
+	if told := g.told.Load(); leaderless && told != nil && !g.hasApplied([]entry.Mark{*told}) {
+		return *told
+	}
+	return entry.Mark{}
 }
 
 func (g *rollbackGuard) setLacking(m *entry.Mark, note []byte) {

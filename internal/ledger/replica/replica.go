@@ -306,8 +306,8 @@ func (r *Replica) member() entry.Member {
 		e.upkeep.Report(&m)
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
 		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.repairer.problem(), e.upkeep.Packer.Problem())
-		if m.Problem == "" && len(e.rollback.lacking()) > 0 {
-			m.Problem = errLacks.Error()
+		if lacking := e.rollback.lacking(); m.Problem == "" && len(lacking) > 0 {
+			m.Problem = whyLacking(lacking[0], applied.History).Error()
 		}
 		m.Problem = cmp.Or(m.Problem, e.upkeep.Comparison.Problem())
 	})

@@ -76,6 +76,7 @@ type rollbackGuard struct {
 	fail      context.CancelCauseFunc
 	log       *slog.Logger
 	honours   func(entry.Mark) (bool, error)
+	history   func() entry.History
 	linearize func() error
 	repairing func(read func() error) error
 	// replaced tells the node of a history that has commits which the log lacks.
@@ -87,7 +88,8 @@ func (e *engine) connectRollbackGuard() {
 	g.ctx = e.ctx
 	g.fail = e.fail
 	g.log = e.cfg.Log
-	g.honours = e.store.Honours
+	g.honours = e.store.AccountsFor
+	g.history = func() entry.History { return e.store.Applied().History }
 	g.linearize = e.linearize
 	g.repairing = e.repairing
 	g.replaced = func(by entry.History) { e.post(func() { e.node.Replaced(by) }) }

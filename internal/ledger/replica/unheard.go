@@ -9,14 +9,13 @@ import (
 // A Scan reads a page of a replica's own copy of the catalog.
 type Scan = func(entry.Range) (entry.Rows, error)
 
-// statusReply answers KindStatus. It tells a backup which coordinators' marks the replica has not heard.
+// statusReply answers KindStatus. It tells a backup which coordinators' marks the replica has not heard, and which it lacks.
 func (r *Replica) statusReply() (reply []byte, err error) {
 	m := r.member()
-	if m.Unconfirmed > 0 {
-		_ = r.use(func(e *engine) { // With no engine, nothing is copied.
-			e.post(func() { m.Unheard, err = e.node.Unheard() })
-		})
-	}
+	_ = r.use(func(e *engine) { // With no engine, nothing is copied.
+		e.post(func() { m.Unheard, err = e.node.Unheard() })
+		m.Lacks = e.rollback.unmatched(!m.Led)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (r *Replica) loadView() (entry.View, error) {
 }
 
 // LastHistory returns the latest history that a replica's credentials folder remembers, or 0. That may be one
-// which it has only seen in the mark of a coordinator that refused it.
+// which it has only seen in the mark of a coordinator that refused it, or the time of that mark.
 func LastHistory(disk vfs.FS, credentials string) (entry.History, error) {
 	view, err := readView(disk, disk.PathJoin(credentials, ViewFile))
 	if err != nil && !errors.Is(err, errDamagedView) { // The replica forgets a damaged one too.
@@ -55,11 +55,24 @@ func LastHistory(disk vfs.FS, credentials string) (entry.History, error) {
 	err = errors.Join(
 		readNote(disk, disk.PathJoin(credentials, LacksFile), lacksVersion, func(r *codec.Reader) { lacked = entry.ReadMark(r) }),
 		readNote(disk, disk.PathJoin(credentials, ProgressFile), progressVersion, func(r *codec.Reader) { noted = consensus.ReadProgress(r) }))
-	return max(view.History, lacked.History(), noted.History()), err
+	return max(view.History, lacked.LastHistory(), noted.History()), err
+}
+
+// LastCommit returns the last entry that a stopped replica's credentials folder shows to be committed.
+func LastCommit(disk vfs.FS, credentials string) (entry.Position, error) {
+	var commits commitNote
+	var noted consensus.Progress
+	err := errors.Join(
+		readNote(disk, disk.PathJoin(credentials, CommitFile), commitVersion, commits.read),
+		readNote(disk, disk.PathJoin(credentials, ProgressFile), progressVersion, func(r *codec.Reader) { noted = consensus.ReadProgress(r) }))
+	if commits.atStart.Behind(noted.Applied()) {
+		return noted.Applied(), err
+	}
+	return commits.atStart, err
 }
 
 // readNote reads a stopped replica's note, if it has one. It makes no file, which could get the wrong owner.
-func readNote(disk vfs.FS, path string, version byte, read func(*codec.Reader)) error {
+func readNote(disk vfs.FS, path string, version byte, read func(*codec.Reader)) error { //nolint:unparam // Each file has its own version.
 	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -20,8 +20,16 @@ func (s *Store) Mark() entry.Mark {
 // Honours reports whether nothing given out up to a mark can be given out again: the
 // marked command is applied here, or the ledger has been restored or forced since.
 func (s *Store) Honours(m entry.Mark) (bool, error) {
+	if s.Applied().History.Replaces(m.History()) {
+		return true, nil
+	}
+	return s.AccountsFor(m)
+}
+
+// AccountsFor reports whether the marked command is applied here, or an operator has accepted its loss.
+func (s *Store) AccountsFor(m entry.Mark) (bool, error) {
 	switch applied := s.Applied(); {
-	case m.Index == 0 || applied.History.Replaces(m.History()):
+	case m.Index == 0 || m.GivenUpBy(applied.History):
 		return true, nil
 	case m.Index > applied.Index:
 		return false, nil

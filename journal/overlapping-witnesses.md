@@ -1,0 +1,45 @@
+# Only one history serves
+
+## The problem
+
+The replicas that a force or a restore gave up [could resume and serve](bugs/given-up-replica-beside-an-old-disk.md). The runbook said to switch them off, which nobody can do to a machine that is out of reach.
+
+## Which side may serve
+
+| Option | Result |
+|---|---|
+| A start waits for suspended replicas again, as in 0.7.0 | A ledger could not restart beside a dead replica. Not built |
+| Over half of the verifiers | A trial made the script hold. Two such sets can share only one verifier, and that one may lie |
+| A large quorum for a new history, and a majority for other starts | It would keep three of five for a plain restart. But a coordinator that restarts cannot tell whether it has already told a quorum of its history, so it needs more state. Not built |
+| **One quorum for all, of which any two share two verifiers** | Built: 3 of 4, 4 of 5, 4 of 6, 5 of 7, 51 of 100 |
+
+Reading is not enough, since verifiers can change sides. A coordinator that starts already left its mark with them before it served. One that runs through a force or a restore now does so too.
+
+## What a history may replace
+
+A history honoured every mark of an earlier one. So a restore that had never served replaced a ledger that had gone on after it.
+
+| Option | Result |
+|---|---|
+| The command records the last mark that it gives up | A coordinator that was off then would stop the ledger when it returns, for a loss that was accepted. Not built |
+| Compare terms or epochs | The old ledger may have had later ones before the command too. Not built |
+| **Compare the mark's time with the history's number, which is its time** | Built, with 2 s for clocks that differ |
+
+A slow clock at a restore can cause a false stop. The way out is the usual one, a second restore, which goes past the time of the mark that was lacked whatever its clock says. A force does the same with the marks that it has heard.
+The archive's fence keeps the old rule, since an operator rules on its objects with `take-archive`.
+
+## The cost
+
+A coordinator that starts with no other serving needs one more verifier than before. With five, two may not be down, but no check could be confirmed then either. With seven, three may not be.
+The first verdict after a force or a restore waits up to 100 ms and a round trip to the verifiers.
+
+## What is left
+
+In each of these both sides can serve. None loses a verdict unasked: the new ledger stops when it is shown the old one's mark.
+
+- The old ledger never stopped serving, or a coordinator runs `--without-witness`.
+- Verifiers write marks to disk every 0.6 s, or 2.4 s while they rest. A quorum of them can lose power in that time after a history's first verdict, and return on the other side.
+  `TestKnownVerifiersThatLosePowerAtOnceForgetANewHistory` shows it. The cure is a call that a verifier answers only after its sync, which is a change of protocol that we had no time for.
+- Both sides start in the same second, and the verifiers reach both.
+
+A restore on a clock that is ahead gives up, unasked, what the old ledger returns until that time has come.
