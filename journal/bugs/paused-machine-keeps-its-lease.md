@@ -20,6 +20,7 @@ A judge then refuses that coordinator's earlier challenges, if their own terms h
 A challenge from before the pause cannot be told from one from after it. So a dead coordinator's challenge that is still open when a change to its own terms is answered gets `challenge_expired`. It needs cluster version 5.
 
 **What is left.** The woken coordinator still issues challenges until it next reads the ledger, so a prover may call a verifier in a country that has just been left out.
+By reading, a watched server's entry is read just before the revision that its token gets. If the woken coordinator hears the ledger between the two, that one challenge keeps the server's old terms.
 
 **Tests.** `TestALeaseThatWasWaitedOutGivesNoVerdictOnOldTerms` and `TestARemovedCoordinatorGetsNoVerdictOnOldTerms` in `internal/node`, and `TestASaveThatWasJudgedBeforeTheEndOfALeaseIsRefused` in `internal/ledger/store`.
 The tester's script also failed if the revoked key got a mere challenge. Its copy in `lab/repro/gaps` fails on any verdict, and still does so on 0.8.0.

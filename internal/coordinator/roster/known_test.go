@@ -45,3 +45,13 @@ func TestKnownAMinorityOfWrongClocksSetsTheDateWhileTheOthersAreDown(t *testing.
 		knowntest.Fails(t, "minority-sets-the-date", func(t require.TestingT) { require.NoError(t, err) })
 	}
 }
+
+func TestKnownReplicasWhoseClocksAllStoodStillAreBelievedForAMinute(t *testing.T) {
+	r := newRig(t, 5)
+	stoodAt := (today + r.clock).Milliseconds()
+	r.run(50 * time.Second)
+	early := r.NoEarlier(stoodAt)
+	r.run(20 * time.Second)
+	require.Error(t, r.NoEarlier(stoodAt))
+	knowntest.Fails(t, "suspended-replicas-lengthen-challenges", func(t require.TestingT) { require.Error(t, early) })
+}
