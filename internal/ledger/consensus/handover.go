@@ -21,7 +21,27 @@ func (n *Node) holdsSavesUp() bool {
 	if n.durable.Index < n.commit && n.applied >= n.durable.Index && n.ticks >= n.ledAt+newTicks {
 		patience = leastLease
 	}
-	return n.ticks-n.appliedAt >= patience+longWrite*n.election.writeTicks
+	return n.ticks-n.appliedAt >= patience+longWrite*max(n.election.writeTicks, n.slowCommit())
+}
+
+// slowCommit returns the most ticks, beyond a round trip, for which entries have lately waited with none committed, unless that is
+// less than doubtTicks. The followers' disks are then slow too. That shows at their first such write, long before
+// their usual times have risen.
+func (n *Node) slowCommit() int {
+	longest, stood := 0, 0
+	for ticks := range slowTicks {
+		then := n.ago(ticks)
+		if then.last > then.commit && then.commit == n.ago(ticks+1).commit {
+			stood++
+		} else {
+			stood = 0
+		}
+		longest = max(longest, stood)
+	}
+	if longest-n.roundTripTicks < doubtTicks {
+		return 0
+	}
+	return longest - n.roundTripTicks
 }
 
 // HandOver asks the first heir that has written all that is committed, or else the most advanced follower, to lead.

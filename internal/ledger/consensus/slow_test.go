@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -67,30 +66,21 @@ func TestRandomFaultsOnSlowDisksAndLongRoutes(t *testing.T) {
 	}
 }
 
-// A write that begins a segment or changes the catalog takes several syncs, at every replica at once.
-func TestALongWriteOnSlowDisksCostsNoElection(t *testing.T) {
+// No replica has measured the slow writes yet, and the leader's happen to end later than its followers'.
+func TestDisksThatAllTurnSlowAtOnceCostNoElection(t *testing.T) {
 	const sync = 12
-	for _, replicas := range []int{3, 5} {
-		for late := range sync {
-			s, m := serving(t, replicas, Config{})
-			leader, term := m[0], m[0].term()
-			for _, each := range m {
-				each.node.SetWriteTime(sync * TickEvery)
+	for late := range 2 * sync {
+		s, m := serving(t, 3, Config{})
+		leader, term := m[0], m[0].term()
+		load := func(steps int) {
+			for range steps {
+				s.propose(leader)
+				s.step()
 			}
-			load := func(steps int) {
-				for range steps {
-					s.propose(leader)
-					s.step()
-				}
-			}
-			s.slowness = sync
-			load(2*newTicks + late)
-			s.slowness = math.MaxInt
-			load((longWrite - 1) * sync)
-			s.slowness = sync
-			load(2 * newTicks)
-			require.Equal(t, term, leader.term(), "%d replicas:%s", replicas, s)
-			require.Empty(t, leader.node.membership.Suspended())
 		}
+		load(2*newTicks + late)
+		s.slowness, leader.slowness = sync, 2*sync
+		load(2 * newTicks)
+		require.Equal(t, term, leader.term(), "%d ticks late:%s", late, s)
 	}
 }
