@@ -1,6 +1,6 @@
 # What to do about two clocks that lose time
 
-**The problem.** The fault model allowed one liar and any minority of wrong clocks. But a clock that loses time shortens a trip as a liar does, and a verdict survives only one such report. A tester confirmed an outsider with two of them in three ways.
+**The problem.** The fault model allows one liar and any minority of wrong clocks. But a clock that loses time shortens a trip as a liar does, and a verdict survives only one such report. A tester confirmed an outsider with two of them in three ways.
 [Spells](bugs/spells-are-never-found.md), [a far coordinator](bugs/far-coordinator-takes-a-seen-loss.md) and [a tie](bugs/tie-beside-a-dead-coordinator.md) threw away evidence that the service had, and are fixed. This entry is about losses that leave none.
 
 ## Why no clock can always be caught
@@ -49,4 +49,7 @@ which is under the 95% of provable checks that must be confirmed. With five veri
 
 ## The choice
 
-The rule stays. The fault model now counts a verifier whose clocks lose time unseen as a liar, and lists the losses that go unseen. **That is a weaker promise than the one it made, and not a fix.**
+The rule stays, and so does the bug. [The promises](../docs/promises.md#clocks-that-lose-time) list the losses that pass.
+
+At first the fault model was changed, to count such a verifier as a liar. A second reader, a model, undid that. The argument above shows that no rule can find every such clock.
+It does not show that two of them must confirm an outsider, or that no more losses can be found: the table has ways to do both, at a price.

@@ -12,7 +12,7 @@
 It uses the counter only if Linux offers it as a clock source, which says that the cores' counters are in step.
 
 **What is left.** The counter helps only if the kernel's clocks are made from something else, such as `kvm-clock`. Where the clock source is `tsc`, and on other processors, a clock stands still only because the counter does.
-The tester's harness stops the clocks and not the counter, so its script shows the first case alone. No real hypervisor was tried. [The second case has no cure that we could afford](../clocks-that-lose-time.md), and the fault model now counts such a verifier as a liar.
+The tester's harness stops the clocks and not the counter, so its script shows the first case alone. No real hypervisor was tried. [The second case has no cure that we could afford](../clocks-that-lose-time.md), and is an open bug inside the fault model.
 
 **Cost.** A reading of the clocks takes about 0.7 µs with or without it. 1.5 million readings on four busy cores showed no false pause. After a move to a machine with a faster counter, trips are too long for about 4 s.
 
