@@ -128,16 +128,19 @@ func (w *wholeService) State() (api.ServerState, api.Cause) {
 }
 
 // Account sets the date ahead of any that there has been, so that one statement has them all.
-func (w *wholeService) Account() (confirmedMs int64, slots modeltest.Sampling) {
+func (w *wholeService) Account() (times modeltest.Times, slots modeltest.Sampling) {
 	const day = 24 * time.Hour
+	times = modeltest.Times{}
 	w.rig.step(20 * day)
 	for _, row := range w.rig.stated("", instant(w.firstMs).Add(-20*day).Truncate(day).UnixMilli()).Servers {
-		confirmedMs += row.StateMs[api.StateConfirmed]
+		for in, ms := range row.StateMs {
+			times[in] += ms
+		}
 		if row.Sampling != nil {
 			slots.Slots += row.Sampling.Slots
 			slots.Slow += row.Sampling.Slow
 			slots.Clean += row.Sampling.Clean
 		}
 	}
-	return confirmedMs, slots
+	return times, slots
 }

@@ -50,6 +50,8 @@ type Check struct {
 	// MomentMs is set for a slot. Slow says that every verifier saw several slow answers, and otherwise none saw any.
 	MomentMs int64
 	Slow     bool
+	// FollowUp says that it came after a check that proved nothing. It can only speak against the server.
+	FollowUp bool
 }
 
 // A Version is the terms from some time on.
@@ -99,8 +101,8 @@ func (h History) intervals(sinceMs int64) (shortestMs, longestMs int64) {
 	return shortestMs, longestMs
 }
 
-// inForce reports whether a check was saved under the terms that it was asked under.
-func (h History) inForce(c Check) bool { return c.Asked.same(h.termsAt(c.AtMs)) }
+// inForce reports whether a check was saved under the terms that it was asked under, and is no follow-up.
+func (h History) inForce(c Check) bool { return !c.FollowUp && c.Asked.same(h.termsAt(c.AtMs)) }
 
 func (h History) confirms(c Check) bool { return c.Result == Confirmed && h.inForce(c) }
 

@@ -88,9 +88,6 @@ func (h History) confirmed(nowMs int64) bool {
 	return h.confirmedBy(h.confirms, nowMs, Rejected, Elsewhere)
 }
 
-// signedConfirmed says what a statement counts. No outage or alert bears on that.
-func (h History) signedConfirmed(nowMs int64) bool { return h.confirmedBy(h.clean, nowMs, Rejected) }
-
 // confirmedBy leaves no room. A confirmation lasts two of the shortest interval since, and ends with its terms or with some results.
 func (h History) confirmedBy(confirms func(Check) bool, nowMs int64, endedBy ...Result) bool {
 	c, found := h.last(confirms)
@@ -248,6 +245,9 @@ func (h History) slowData() answer {
 	}
 	witnessed, nextMs := false, int64(0)
 	for _, c := range h.Checks {
+		if c.FollowUp {
+			continue
+		}
 		startMs := terms.slotStart(c.MomentMs)
 		for ; witnessed && nextMs < startMs; nextMs += terms.SlotMs {
 			if !h.troubled(nextMs, nextMs+terms.SlotMs-1) {

@@ -2,6 +2,7 @@ package modeltest
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -26,7 +27,7 @@ type Subject interface {
 	Outages() (all []Downtime, knownMs int64)
 	State() (api.ServerState, api.Cause)
 	// Account returns what it has counted since the enrolment.
-	Account() (confirmedMs int64, slots Sampling)
+	Account() (Times, Sampling)
 }
 
 // A conduct is what a host does for some time.
@@ -49,6 +50,8 @@ type Options struct {
 	Seconds, LookEvery int
 	// DayEnds is how often at most a day ends in it, at midnight or at a step of the date.
 	DayEnds int
+	// Evasive has the server abroad for most of the time, with follow-ups, while its host keeps editing it.
+	Evasive bool
 }
 
 // A play is one history in the making.
@@ -84,6 +87,9 @@ func Play(tb testing.TB, seed uint64, subject Subject, options Options, required
 	if random.IntN(2) == 0 { // It has been running, and refused.
 		p.agent.pauseMs, p.agent.askMs = firstAskMs, subject.NowMs()+random.Int64N(firstAskMs)
 	}
+	if p.Evasive {
+		p.editEvery, p.conductEvery = 15, 20
+	}
 	p.set(Terms{Enrolment: 1, Data: random.IntN(2), IntervalMs: oneOf[int64](random, 5000, 10_000, 20_000, 60_000)})
 	for second := range p.Seconds {
 		p.second(second%p.LookEvery == 0)
@@ -103,10 +109,14 @@ func (p *play) second(look bool) {
 	}
 	if p.once(p.conductEvery) {
 		p.conduct = conduct(p.random.IntN(int(conducts)))
+		if p.Evasive {
+			p.conduct = oneOf(p.random, p.conduct, moved, stopped)
+		}
 		p.innocent = p.innocent && p.conduct == honest
 	}
 	down := p.subject.NowMs() < p.downUntilMs
 	p.subject.Pass(secondMs/4, down)
+	p.followUp()
 	if p.conduct != stopped {
 		if c, asked := p.agent.ask(p.subject.NowMs(), p.now().Terms, down); asked {
 			p.flying = &c
@@ -147,6 +157,18 @@ func (p *play) submit(c Check) {
 		}
 	}
 	c.Slow = c.Slow || c.Result != Confirmed && c.Result != LetDown
+	p.take(c)
+}
+
+// followUp may reject a server whose check in the last second has proved it away from its site.
+func (p *play) followUp() {
+	recent := p.after(p.subject.NowMs() - secondMs)
+	if p.Evasive && len(recent) > 0 && recent[0].Result == Elsewhere && p.once(2) {
+		p.take(Check{Asked: recent[0].Asked, Result: Rejected, FollowUp: true})
+	}
+}
+
+func (p *play) take(c Check) {
 	c.AtMs = p.subject.NowMs()
 	p.note("%+v", c)
 	p.Checks = append(p.Checks, c)
@@ -228,15 +250,15 @@ func rowOf(state api.ServerState, cause api.Cause) Row {
 
 // compareAccounts needs to ask the model only once in each quarter of a second, since nothing happens in between.
 func (p *play) compareAccounts() {
-	confirmedMs, slots := p.subject.Account()
-	var wantMs int64
+	times, slots := p.subject.Account()
+	wanted := Times{}
 	for ms := p.Versions[0].FromMs + 1; ms < p.subject.NowMs(); ms += secondMs / 4 {
-		if p.until(ms).signedConfirmed(ms) {
-			wantMs += secondMs / 4
+		if !p.termsAt(ms).Removed {
+			wanted[p.signed(ms)] += secondMs / 4
 		}
 	}
-	if confirmedMs != wantMs {
-		p.fail("it was confirmed for %d ms, which must be %d", confirmedMs, wantMs)
+	if !maps.Equal(times, wanted) {
+		p.fail("its times are %v, and must be %v", times, wanted)
 	}
 	// The end of a day can cost one slot.
 	if want, known := p.sampling(p.subject.NowMs()); known && !slots.lacksAtMost(want, p.DayEnds) {

@@ -42,7 +42,7 @@ func (s *Server) Edit(next Terms, before, after *Outages) {
 	case next.Enrolment != old.Enrolment:
 		s.reenrol(next)
 	case next.Data != old.Data:
-		s.endConfirmation()
+		s.endChecks()
 	}
 	if next.IntervalMs > old.IntervalMs && s.AtMs > s.Pace.CheckedMs+Patience*old.IntervalMs {
 		s.Pace.Fresh = true // Its last check has run out, and must not count again.
@@ -57,11 +57,9 @@ func (s *Server) Edit(next Terms, before, after *Outages) {
 	}
 }
 
-// endConfirmation has the server confirmed again.
-func (s *Server) endConfirmation() {
-	if s.Confirmation.holds(s.AtMs - s.Confirmation.AtMs) {
-		s.Pace.Fresh = true
-	}
+// endChecks takes in a new commitment or border. No check so far counts under that, whether or not it proved anything.
+func (s *Server) endChecks() {
+	s.Pace.Fresh = true
 	s.cutConfirmation(0)
 }
 

@@ -56,17 +56,20 @@ func (s *Server) measuredAt(ms int64) (_ Standing, untilMs int64) {
 	return NoVerdict, math.MaxInt64
 }
 
-// lastCheckProvedNothing is false for a proof that a new border has ended, or that a longer interval has outlasted.
+// lastCheckProvedNothing is false for a check whose terms have ended, and for a proof that a longer interval has outlasted.
+// A REJECTED that came after the check, as its follow-up's does, stands in for it.
 func (s *Server) lastCheckProvedNothing() bool {
 	checkedMs := s.Pace.CheckedMs
 	if checkedMs == 0 || s.Pace.Fresh || s.cleanConfirmation().AtMs == checkedMs {
 		return false
 	}
-	return !slices.ContainsFunc(s.Proofs, func(p Proof) bool { return p.IsRejection() && p.AtMs == checkedMs })
+	return !slices.ContainsFunc(s.Proofs, func(p Proof) bool { return p.IsRejection() && p.AtMs >= checkedMs })
 }
 
-// provesUntilMs is two intervals after a rejection, as the interval then was.
-func (p Proof) provesUntilMs() int64 { return p.AtMs + Patience*p.LastsMs/ProofLasts }
+// provesUntilMs is two intervals after a rejection, as the interval then was, or the end of one that it replaced if that is later.
+func (p *Proof) provesUntilMs() int64 { return p.AtMs + Patience*p.LastsMs/ProofLasts }
+
+func (p *Proof) proveUntil(ms int64) { p.LastsMs = (ms - p.AtMs) * ProofLasts / Patience }
 
 // cleanConfirmation returns the last one that earns confirmed time.
 func (s *Server) cleanConfirmation() Confirmation {

@@ -25,13 +25,22 @@ func TestRandomHistoriesStayWithinTheModel(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			modeltest.Play(t, seed, &folded{t: t, nowMs: 1_800_000_000_000}, modeltest.Options{Sites: 2, Seconds: 1200, LookEvery: 3}, required)
+			modeltest.Play(t, seed, &folded{t: t, nowMs: 1_800_000_000_000, times: modeltest.Times{}}, modeltest.Options{Sites: 2, Seconds: 1200, LookEvery: 3}, required)
 		})
 	}
 	for _, row := range []modeltest.Row{
 		modeltest.Outside, modeltest.NotAtSite, modeltest.Silent, modeltest.SlowData, modeltest.Assured, modeltest.Suspect, modeltest.Outage, modeltest.Unproven,
 	} {
 		assert.Positive(t, required[row], "no history had to be %s", row)
+	}
+}
+
+func TestNoEditChangesWhatIsSignedOfAServerAbroad(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			options := modeltest.Options{Sites: 2, Seconds: 600, LookEvery: 7, Evasive: true}
+			modeltest.Play(t, seed, &folded{t: t, nowMs: 1_800_000_000_000, times: modeltest.Times{}}, options, map[modeltest.Row]int{})
+		})
 	}
 }
 
@@ -43,8 +52,8 @@ type folded struct {
 	terms  modeltest.Terms
 	record state.OutageRecord
 
-	confirmedMs int64
-	slots       modeltest.Sampling
+	times modeltest.Times
+	slots modeltest.Sampling
 }
 
 func (f *folded) NowMs() int64 { return f.nowMs }
@@ -74,9 +83,7 @@ func (f *folded) catchUp() {
 	}
 	f.server.Pass(f.nowMs, func(s state.Stretch) {
 		f.slots.Slots += f.server.Terms.Slots().Begun(s.FromMs, s.ToMs)
-		if s.State == api.StateConfirmed {
-			f.confirmedMs += s.ToMs - s.FromMs
-		}
+		f.times[s.State] += s.ToMs - s.FromMs
 	})
 }
 
@@ -120,7 +127,7 @@ func (f *folded) edit(next modeltest.Terms, terms state.Terms) {
 
 func (f *folded) Take(c modeltest.Check) {
 	f.catchUp()
-	v := &state.Verdict{Outcome: api.Inconclusive, Asked: askedOf(c.Asked), Cited: state.Citation{Challenge: fmt.Sprint(c.AtMs)}}
+	v := &state.Verdict{Outcome: api.Inconclusive, Asked: askedOf(c.Asked), FollowUp: c.FollowUp, Cited: state.Citation{Challenge: fmt.Sprint(c.AtMs)}}
 	reading := state.Reading{AtMs: f.nowMs, NearKm: 10, ExcessKm: 20}
 	switch c.Result {
 	case modeltest.Confirmed:
@@ -185,7 +192,7 @@ func (f *folded) State() (api.ServerState, api.Cause) {
 	return standing.State, standing.Cause
 }
 
-func (f *folded) Account() (int64, modeltest.Sampling) {
+func (f *folded) Account() (modeltest.Times, modeltest.Sampling) {
 	f.catchUp()
-	return f.confirmedMs, f.slots
+	return f.times, f.slots
 }

@@ -32,7 +32,7 @@ type Pace struct {
 	// by any time for which it was removed.
 	CheckedMs int64 `json:"checked_ms,omitzero"`
 	HeardMs   int64 `json:"heard_ms"`
-	// Fresh says that it has had no check under its terms, or none that still counted when its interval was made longer.
+	// Fresh says that it has had no check under its terms and border, or none that still counted when its interval was made longer.
 	Fresh bool `json:"fresh,omitzero"`
 	// Late counts the checks since CheckedMs that an edit overtook.
 	Late int `json:"late,omitzero"`

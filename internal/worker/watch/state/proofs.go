@@ -121,10 +121,16 @@ func (s *Server) prolongProofs() {
 
 // Redraw takes in the border that is in force. Calling it again with the same one does no harm.
 func (s *Server) Redraw(border Border) {
-	s.Border = border
-	if s.Confirmation.Border != border.Hash {
-		s.endConfirmation()
+	// A Server that has just been loaded has no Border, and only its confirmation tells under which it was checked.
+	redrawn := s.Border != Border{} && s.Border.Hash != border.Hash
+	outdated := s.Confirmation.Border != border.Hash
+	switch {
+	case redrawn, outdated && s.Confirmation.holds(s.AtMs-s.Confirmation.AtMs):
+		s.endChecks()
+	case outdated:
+		s.cutConfirmation(0)
 	}
+	s.Border = border
 }
 
 // A Sighting is a verdict's signed circle. Someone with the server's key was inside it, even if one verifier lied.

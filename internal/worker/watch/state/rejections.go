@@ -68,6 +68,10 @@ func (s *Server) reject(kind Kind, v *Verdict) {
 		rejection.Cited = v.Sharper.Cited
 		rejection.Discs = v.Sharper.Discs
 	}
+	if earlier, found := s.Proofs.rejectionUnder(rejection.Border); found {
+		// It takes that one's place. If it could end sooner, a host would shorten its interval and be rejected once more.
+		rejection.proveUntil(max(rejection.provesUntilMs(), earlier.provesUntilMs()))
+	}
 	if kind == Outside {
 		s.Proofs = s.Proofs.overruled()
 	}

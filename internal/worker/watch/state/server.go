@@ -153,7 +153,6 @@ func (s *Server) Accused() bool {
 // Unread says that its verdicts up to some time may have been removed before they could be taken. That raises no alert.
 func (s *Server) Unread(untilMs int64) {
 	s.Pace.HeardMs = max(s.Pace.HeardMs, untilMs)
-	s.Pace.Fresh = false
 	s.Last.Spoiled = true
 	s.Score.LearnsMs = max(s.Score.LearnsMs, untilMs)
 }
