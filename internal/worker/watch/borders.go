@@ -58,6 +58,7 @@ func (t *timeline) redrawn(snapshot *catalog.Snapshot, tenant string) bool {
 }
 
 // describeBorders says whose each of a statement's borders is, and where it lies. A tenant can give its own any name.
+// The statement's times must still be steady.
 func (s *Service) describeBorders(ctx context.Context, snapshot *catalog.Snapshot, statement *api.Statement) error {
 	histories := map[string][]catalog.RegionVersion{}
 	for i := range statement.Borders {
@@ -74,9 +75,8 @@ func (s *Service) describeBorders(ctx context.Context, snapshot *catalog.Snapsho
 			histories[id] = found[id]
 		}
 		isUsed := func(v catalog.RegionVersion) bool { return v.Hash == use.Hash }
-		wasUploaded := func(v catalog.RegionVersion) bool { return isUsed(v) && !v.Created.After(use.To) }
 		use.Owner = api.TenantsBorder
-		if slices.ContainsFunc(histories[shared], isUsed) && !slices.ContainsFunc(histories[own], wasUploaded) {
+		if slices.ContainsFunc(histories[shared], isUsed) && !wasInForce(histories[own], use) {
 			use.Owner = api.SharedBorder
 		}
 		drawn, err := s.regionOf(ctx, statement.Tenant, use.Hash)
@@ -88,6 +88,24 @@ func (s *Service) describeBorders(ctx context.Context, snapshot *catalog.Snapsho
 		}
 	}
 	return nil
+}
+
+// wasInForce reports whether a region had a border at any time from its first use to its last. A version ends with the next, or
+// with the region's removal.
+func wasInForce(history []catalog.RegionVersion, use *api.BorderUse) bool {
+	for i, v := range history {
+		endedMs := never
+		switch {
+		case !v.Removed.IsZero():
+			endedMs = v.Removed.UnixMilli() - v.RemovedAhead
+		case i+1 < len(history):
+			endedMs = history[i+1].Created.UnixMilli() - history[i+1].CreatedAhead
+		}
+		if v.Hash == use.Hash && v.Created.UnixMilli()-v.CreatedAhead <= use.To.UnixMilli() && endedMs >= use.From.UnixMilli() {
+			return true
+		}
+	}
+	return false
 }
 
 // regionOf returns a version of a region, or nil if a recovery has lost it.

@@ -3,7 +3,9 @@ package watch
 // This file adds up a server's slots and distances, for one day and then for a row of a statement.
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/record"
@@ -67,22 +69,31 @@ func (m *measured) addDistance(j *record.Judgement) {
 	m.Checked = true
 }
 
-// join takes in the next account's. Delay can only enlarge a distance, so each day's best is kept, and the worst of those.
+// join takes in the next account's slots.
 func (m *measured) join(next *measured, slotMs int64) {
 	m.Slots += next.Slots
 	m.Clean += next.Clean
 	m.Slow += next.Slow
 	m.Runs.join(next.Runs, slotMs)
-	m.KmOutside = max(m.KmOutside, next.KmOutside)
-	m.Checked = m.Checked || next.Checked
 }
 
-// maxKmOutside is nil if some day's checks signed no distance, or there were none.
-func (m *measured) maxKmOutside() *int {
-	if !m.Checked || m.KmOutside == unbounded {
+// leastDistances has each day's, by the day's start. Delay can only enlarge a distance, so the least is the nearest to the truth.
+// A day has several accounts if the server was edited in it.
+type leastDistances map[int64]int
+
+func (all leastDistances) add(day measuredDay) {
+	if least, known := all[day.fromMs]; day.Checked && (!known || day.KmOutside < least) {
+		all[day.fromMs] = day.KmOutside
+	}
+}
+
+// worst is nil if some day's checks signed no distance, or there were none.
+func (all leastDistances) worst() *int {
+	km := slices.Collect(maps.Values(all))
+	if len(km) == 0 || slices.Contains(km, unbounded) {
 		return nil
 	}
-	return new(m.KmOutside)
+	return new(slices.Max(km))
 }
 
 // sampling leaves the runs to pointOutRuns. A single confirmation shows that over half of the data was inside, even if a verifier

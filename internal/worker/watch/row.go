@@ -27,7 +27,13 @@ type part struct {
 	fromMs, toMs int64
 	counts
 	// days has what was measured in each of its days. It is empty if earlier rules counted them.
-	days []*measured
+	days []measuredDay
+}
+
+// A measuredDay is what one account measured of the day that began at fromMs.
+type measuredDay struct {
+	*measured
+	fromMs int64
 }
 
 // counts are what accounts add up to.
@@ -61,7 +67,7 @@ func (h *history) add(version string, a *account, d *day, citable func(state.Cit
 	p := h.parts[len(h.parts)-1]
 	p.add(counts{checks: a.Checks, confirmed: a.Confirmed, confirmation: citable(a.Confirmation), slots: a.Slots})
 	if a.Measured != nil {
-		p.days = append(p.days, a.Measured)
+		p.days = append(p.days, measuredDay{a.Measured, d.FromMs})
 	}
 	for _, s := range a.Spells {
 		if s.Ms > 0 {
@@ -165,13 +171,15 @@ func (h *history) rows() (rows []*row) {
 // sumUp gives a whole row its distance and its slots. Data that 0.2.0 committed gets no credit, as a host may be able to guess all of it.
 func (r *row) sumUp() {
 	var sum measured
+	distances := leastDistances{}
 	for _, p := range r.parts {
 		for _, each := range p.days {
-			sum.join(each, r.slotMs())
+			sum.join(each.measured, r.slotMs())
+			distances.add(each)
 		}
 	}
 	r.runs = sum.Runs
-	r.MaxKmOutside = sum.maxKmOutside()
+	r.MaxKmOutside = distances.worst()
 	switch guessable := r.dataSinceMs == 0; {
 	case r.Proof != api.ProofData:
 	case r.parts[0].isMeasured():

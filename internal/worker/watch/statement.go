@@ -120,11 +120,11 @@ func (s *Service) statementFor(ctx context.Context, tenant, label string, held b
 	if err := s.listEdits(ctx, statement, rows, heldTo, pages[0].FromMs); err != nil {
 		return nil, err
 	}
-	sum.date(statement)
-	statement.Rules = measuringRules
 	if err := s.describeBorders(ctx, snapshot, statement); err != nil {
 		return nil, err
 	}
+	sum.date(statement)
+	statement.Rules = measuringRules
 	if settings, ok := catalog.Cluster.Get(snapshot, catalog.SettingsID); ok {
 		statement.Speed = settings.Speed
 	}

@@ -14,6 +14,17 @@ func covered(s *api.Statement) string {
 	return "was enrolled"
 }
 
+// uncountedMs is the start of the period, before the record of these servers begins. It is in no gap.
+func uncountedMs(s *api.Statement) int64 { return max(0, s.WatchedFrom.Sub(s.From).Milliseconds()) }
+
+// coveredWithoutGap says for how long a server with no gap was covered.
+func coveredWithoutGap(s *api.Statement) string {
+	if uncountedMs(s) > 0 {
+		return fmt.Sprintf("%s from %s to the end of the period", covered(s), moment(s.WatchedFrom))
+	}
+	return covered(s) + " throughout"
+}
+
 // listCoverage has a line for each unbroken time in which a server with a gap was covered. Its first also has the server's shares.
 func listCoverage(w io.Writer, s *api.Statement) {
 	gapMs := map[int]int64{}
@@ -21,7 +32,7 @@ func listCoverage(w io.Writer, s *api.Statement) {
 		gapMs[gap.Number] += gap.LastedMs
 	}
 	if len(gapMs) == 0 {
-		fmt.Fprintf(w, "Each server %s throughout.\n", covered(s))
+		fmt.Fprintf(w, "Each server %s.\n", coveredWithoutGap(s))
 		return
 	}
 	fmt.Fprintln(w, "SERVER\tGAINED\tLOST\tSHARE OF THE PERIOD\tCONFIRMED IN THAT")
@@ -35,7 +46,7 @@ func listCoverage(w io.Writer, s *api.Statement) {
 		}
 		rows = rows[count:]
 	}
-	fmt.Fprintf(w, "\nThese are the times in which each server %s. Any other %[1]s throughout.\n", covered(s))
+	fmt.Fprintf(w, "\nThese are the times in which each server %s. Any other %s.\n", covered(s), coveredWithoutGap(s))
 }
 
 // writeCoverage is given all the rows of one server.
@@ -45,7 +56,7 @@ func writeCoverage(w io.Writer, s *api.Statement, rows []api.ServerStatement, ga
 		coveredMs += sumOf(r.Times)
 		confirmedMs += r.StateMs[api.StateConfirmed]
 	}
-	shares := share(api.StateConfirmed, coveredMs, coveredMs+gapMs) + "\t" + share(api.StateConfirmed, confirmedMs, coveredMs)
+	shares := share(api.StateConfirmed, coveredMs, coveredMs+gapMs+uncountedMs(s)) + "\t" + share(api.StateConfirmed, confirmedMs, coveredMs)
 	from := rows[0].From
 	for i, r := range rows {
 		more := i+1 < len(rows)

@@ -79,7 +79,7 @@ func Text(s *api.Statement) string {
 	fmt.Fprintf(w, "\nTenant\t%s\nServers\t%s\nPeriod\t%s to %s (all times are UTC)\nSigned\t%s\n", s.Tenant, group, moment(s.From), moment(s.To), moment(s.SignedAt))
 	if s.WatchedFrom.After(s.From) {
 		fmt.Fprintf(w, "Covered\tonly from %s, when the record of these servers begins. Nothing is said of the %s before.\n",
-			moment(s.WatchedFrom), length("", s.WatchedFrom.Sub(s.From).Milliseconds()))
+			moment(s.WatchedFrom), length("", uncountedMs(s)))
 	}
 	for _, b := range s.Borders {
 		if b.Owner == api.TenantsBorder {

@@ -1,0 +1,101 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/wording"
+)
+
+func TestASecondRejectionDoesNotShortenTheFirst(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.change("a", api.ServerChange{IntervalSeconds: 600})
+	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.change("a", api.ServerChange{IntervalSeconds: 5})
+	r.fail(time.Second)
+	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.fail(time.Hour)
+	assert.Equal(t, (20 * time.Minute).Milliseconds(), r.stated("", fromMs).StateMs[api.StateOutside])
+}
+
+func TestACheckThatProvedNothingEndsWithItsTerms(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"border": func(r *rig) { r.draw(1) },
+		"key, and a verdict that is erased unread": func(r *rig) {
+			r.change("a", api.ServerChange{Key: r.key("next").Public().String()})
+			require.NoError(t, r.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
+				f.addRedacted(r.NowMs(), []string{"a"})
+				return r.storeUntilNow(t.Context(), f)
+			}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			fromMs := r.NowMs()
+			r.enrol("a")
+			require.Equal(t, api.Inconclusive, r.check("a", distant))
+			r.fail(time.Second)
+			end(r)
+			r.fail(time.Hour)
+			assert.EqualValues(t, 1000, r.stated("", fromMs).StateMs[api.StateUnprovable])
+		})
+	}
+}
+
+func TestADaysDistanceIsTheLeastOfAllItsVersions(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	for i, a := range []attempt{honest, distant, honest} {
+		require.NoError(t, r.relabel("a", i, "acme"))
+		r.check("a", a)
+		r.fail(time.Second)
+	}
+	assert.Equal(t, new(0), r.stated("acme", fromMs).Servers[0].MaxKmOutside)
+	r.fail(24 * time.Hour)
+	r.check("a", distant)
+	assert.NotEqual(t, new(0), r.stated("acme", fromMs).Servers[0].MaxKmOutside, "another day was worse")
+}
+
+func TestAShareOfThePeriodIncludesTheTimeBeforeTheLabelWasUsed(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("first", "second")
+	r.fail(8 * time.Hour)
+	require.NoError(t, r.relabel("first", 0, "acme"))
+	r.fail(time.Hour)
+	assert.Contains(t, wording.Text(r.stated("acme", fromMs)), "Each server had the label from 2027-01-01 08:00:00 to the end of the period.")
+	require.NoError(t, r.relabel("second", 0, "acme"))
+	r.fail(time.Hour)
+	text := wording.Text(r.stated("acme", fromMs))
+	assert.Regexp(t, `second +2027-01-01 09:00:00 +- +10\.00%`, text)
+	assert.NotContains(t, text, "throughout")
+}
+
+func TestABorderIsTheTenantsOnlyWhileItsOwnVersionIsInForce(t *testing.T) {
+	for name, withdrawFirst := range map[api.BorderOwner]bool{api.SharedBorder: true, api.TenantsBorder: false} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			return catalog.PutRegion(tx, catalog.RegionID(cobalt, denver.Region), r.colorado.Region, instant(r.NowMs()))
+		}))
+		r.fail(time.Second)
+		if withdrawFirst {
+			r.draw(0)
+		}
+		r.fail(time.Second)
+		r.enrol("a")
+		r.check("a", honest)
+		r.fail(time.Second)
+		r.draw(0)
+		assert.Equal(t, name, r.stated("", fromMs).Borders[0].Owner)
+	}
+}
