@@ -8,8 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -97,5 +100,35 @@ func TestABorderIsTheTenantsOnlyWhileItsOwnVersionIsInForce(t *testing.T) {
 		r.fail(time.Second)
 		r.draw(0)
 		assert.Equal(t, name, r.stated("", fromMs).Borders[0].Owner)
+	}
+}
+
+func TestARejectionThatAnEarlierReleaseProlongedCountsByItsOwnInterval(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		r := newRigOn(t, catalogtest.NewAt(version.V3))
+		nextDayMs := r.NowMs() + dayMs
+		r.enrol("a")
+		r.fail(24*time.Hour - interval)
+		require.Equal(t, api.Rejected, r.check("a", casper))
+		r.fail(time.Second)
+		r.change("a", api.ServerChange{IntervalSeconds: 86_400})
+		stamp := r.edited().Stamp
+		if removed {
+			r.remove("a")
+		}
+		require.NoError(t, r.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
+			f.Memories.Get(stamp).Proofs[0].LastsMs = state.ProofLasts * dayMs
+			return r.storeUntilNow(t.Context(), f)
+		}))
+		r.store.Finish()
+		r.fail(interval - time.Second)
+		if removed {
+			require.NoError(t, r.storeNow(t.Context(), cobalt))
+			r.enrol("a")
+		}
+		r.fail(time.Hour)
+		statement := r.stated("", nextDayMs)
+		assert.Empty(t, statement.CountedEarlier)
+		assert.Equal(t, interval.Milliseconds(), statement.StateMs[api.StateOutside])
 	}
 }

@@ -71,6 +71,26 @@ func (p *Proof) provesUntilMs() int64 { return p.AtMs + Patience*p.LastsMs/Proof
 
 func (p *Proof) proveUntil(ms int64) { p.LastsMs = (ms - p.AtMs) * ProofLasts / Patience }
 
+// FirstRejectionThatCountsAfter returns when the earliest was made of those that a statement would count after a time.
+func (all Proofs) FirstRejectionThatCountsAfter(ms int64) (atMs int64, found bool) {
+	for _, p := range all {
+		if p.IsRejection() && p.provesUntilMs() > ms {
+			return p.AtMs, true
+		}
+	}
+	return 0, false
+}
+
+// CutRejections lets none count for over two of the intervals that the server had at its time. intervalAt may return 0 to leave one as it is.
+func (s *Server) CutRejections(intervalAt func(ms int64) int64) {
+	s.Proofs = s.Proofs.each(func(p *Proof) bool {
+		if intervalMs := intervalAt(p.AtMs); p.IsRejection() && intervalMs != 0 {
+			p.LastsMs = min(p.LastsMs, ProofLasts*intervalMs)
+		}
+		return true
+	})
+}
+
 // cleanConfirmation returns the last one that earns confirmed time.
 func (s *Server) cleanConfirmation() Confirmation {
 	if s.LastClean != nil {
