@@ -299,8 +299,8 @@ func TestAStatementListsTheEdits(t *testing.T) {
 	edit := func(second int64, changed ...string) api.Edit {
 		return api.Edit{Server: "a", Number: 1, At: instant(fromMs + 1000*second), Changed: changed}
 	}
-	assert.Equal(t, []api.Edit{edit(5, "position"), edit(10, "key"), edit(15, api.EditReturn), edit(25, "interval", "labels")}, statement.Edits)
-	assert.Regexp(t, `a +2027-01-01 00:00:25 +interval, labels\n`, wording.Text(statement))
+	assert.Equal(t, []api.Edit{edit(5, "position"), edit(10, "key"), edit(15, api.EditReturn), edit(25, "interval")}, statement.Edits)
+	assert.Regexp(t, `a +2027-01-01 00:00:25 +interval\n`, wording.Text(statement))
 	assert.NotContains(t, wording.Text(statement), "zenith")
 	assert.True(t, slices.ContainsFunc(r.stated("", fromMs).Edits, func(e api.Edit) bool { return e.Server == "b" }))
 }

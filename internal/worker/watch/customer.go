@@ -70,8 +70,12 @@ func (t *total) mayCite(stamp string, seq uint64) bool {
 	return !t.held || slices.ContainsFunc(t.histories[stamp].parts, func(p *part) bool { return p.of != nil && p.of.tenure().spans(seq) })
 }
 
-// ownChanges is changes for a customer with a label, to whom other labels' comings and goings are no edit. It reports whether one is left.
+// ownChanges is changes for a statement with a label, to which other labels' comings and goings are no edit. It reports whether one is left.
+// An erasure takes a version's labels away, so an edit of an erased server is left only if what remains of it shows a change.
 func ownChanges(old, next *server, label string) (names []string, shown bool) {
+	if label != "" && old != nil && next != nil && next.ErasedAs != "" {
+		return nil, old.Ended != next.Began || old.Stamp != next.Stamp || old.IntervalSeconds != next.IntervalSeconds || old.DataSinceMs != next.DataSinceMs
+	}
 	names = changes(old, next)
 	if label == "" || !slices.Contains(names, editLabels) || old.hasLabel(label) != next.hasLabel(label) {
 		return names, true

@@ -42,13 +42,15 @@ type absence struct {
 	back   uint64
 	// first is the part that follows, if the statement has none before.
 	first *part
+	// entered says that a version in it has been found.
+	entered bool
 }
 
 // owner is the same for all the versions of one name, even after its erasure.
 func (s *server) owner() [2]string { return [2]string{s.Name, s.ErasedAs} }
 
 // editsOf compares each version of a server with the one before it, in rows that gapsOf has numbered.
-func editsOf(rows []*row, heldTo string, from time.Time) (edits []api.Edit, absences map[[2]string][]*absence) {
+func editsOf(rows []*row, label string, from time.Time) (edits []api.Edit, absences map[[2]string][]*absence) {
 	var before *part
 	absences = map[[2]string][]*absence{}
 	for i, r := range rows {
@@ -60,7 +62,7 @@ func editsOf(rows []*row, heldTo string, from time.Time) (edits []api.Edit, abse
 				absences[p.of.owner()] = []*absence{{row: r, back: p.of.Began.Number, first: p}}
 			}
 			if before != nil && before.version != p.version {
-				if changed, shown := ownChanges(before.of, p.of, heldTo); shown {
+				if changed, shown := ownChanges(before.of, p.of, label); shown {
 					edits = append(edits, api.Edit{Server: r.Name, Number: r.Number, At: instant(p.fromMs), Changed: changed})
 				}
 				if before.of != nil && p.of != nil && before.of.Ended != p.of.Began {
@@ -75,8 +77,8 @@ func editsOf(rows []*row, heldTo string, from time.Time) (edits []api.Edit, abse
 
 // listEdits gives a statement its servers' edits, the earliest first. Those that were made in a gap begin versions of
 // which it has no account, so they are read from the former servers.
-func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row, heldTo string, sinceMs int64) (err error) {
-	edits, absences := editsOf(rows, heldTo, statement.WatchedFrom)
+func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row, label string, sinceMs int64) (err error) {
+	edits, absences := editsOf(rows, label, statement.WatchedFrom)
 	keepEarliest := func() {
 		slices.SortStableFunc(edits, func(a, b api.Edit) int { return a.At.Compare(b.At) })
 		more := max(0, len(edits)-api.MaxEdits)
@@ -93,9 +95,11 @@ func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows 
 			if number := version.Began.Number; number < a.before.Ended.Number || number >= a.back || number == 0 {
 				continue
 			}
-			changed, _ := ownChanges(a.before, version, heldTo)
+			changed, shown := ownChanges(a.before, version, label)
+			lostLabel := a.first == nil && !a.entered
 			changed = slices.DeleteFunc(changed, func(name string) bool { return name == api.EditReturn })
-			if a.before = version; len(changed) > 0 || version.ErasedAs != "" {
+			a.before, a.entered = version, true
+			if len(changed) > 0 || version.ErasedAs != "" && (shown || lostLabel) {
 				edits = append(edits, api.Edit{Server: a.row.Name, Number: a.row.Number, At: instant(version.Began.AtMs), Changed: changed})
 			}
 		}

@@ -46,7 +46,7 @@ func (t *teller) untold(c *census, head *feedHead) (all []difference) {
 			proof := t.passed[name]
 			if proof.endedMs > sinceMs && proof.Standing != t.told[name].Standing && proof.Standing != now.standing.Value() {
 				then := &state.Server{Last: state.LastCheck{Cited: proof.last}}
-				all = append(all, difference{name, &counted{now.server, unique.Make(proof.Standing), compact.Encode(then)}})
+				all = append(all, difference{name: name, server: &counted{now.server, unique.Make(proof.Standing), compact.Encode(then)}})
 			}
 		}
 	}

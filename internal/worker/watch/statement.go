@@ -113,11 +113,10 @@ func (s *Service) statementFor(ctx context.Context, tenant, label string, held b
 	statement, rows := sum.statement(func(name string) uint64 { return max(head.Expired, erased(name)) })
 	statement.Issuer, statement.Version, statement.Tenant, statement.Label = api.Issuer, api.StatementVersion, tenant, label
 	statement.From, statement.To, statement.SignedAt = instant(fromMs), instant(toMs), instant(head.TimeMs)
-	heldTo := ""
 	if held {
-		heldTo, statement.Erased = label, 0 // They may be of anyone's servers.
+		statement.Erased = 0 // They may be of anyone's servers.
 	}
-	if err := s.listEdits(ctx, statement, rows, heldTo, pages[0].FromMs); err != nil {
+	if err := s.listEdits(ctx, statement, rows, label, pages[0].FromMs); err != nil {
 		return nil, err
 	}
 	if err := s.describeBorders(ctx, snapshot, statement); err != nil {
