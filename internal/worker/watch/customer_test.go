@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -108,6 +109,7 @@ func TestACustomerHasOnlyTheVerdictsOfItsOwnTime(t *testing.T) {
 		require.NoError(t, r.relabel("a", 0, labels...))
 		r.check("a", honest)
 		r.check("theirs", honest)
+		r.fail(3 * interval)
 	}
 	names, keeps, err := r.Labelled(t.Context(), cobalt, "acme", 0)
 	require.NoError(t, err)
@@ -121,6 +123,154 @@ func TestACustomerHasOnlyTheVerdictsOfItsOwnTime(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, own, has, saved.Seq)
 	}
+}
+
+// exported returns the numbers of the verdicts in acme's export.
+func (r *rig) exported() (numbers []uint64) {
+	_, keeps, err := r.Labelled(r.t.Context(), cobalt, "acme", 0)
+	require.NoError(r.t, err)
+	for _, saved := range r.saved {
+		kept, err := keeps(saved)
+		require.NoError(r.t, err)
+		has, err := r.HasLabel(r.t.Context(), saved, "acme")
+		require.NoError(r.t, err)
+		require.Equal(r.t, kept, has, saved.Seq)
+		if kept {
+			numbers = append(numbers, saved.Seq)
+		}
+	}
+	return numbers
+}
+
+func TestACustomerHasTheVerdictsThatStillCountWhenItGetsAServer(t *testing.T) {
+	for name, each := range map[string]struct {
+		last    attempt
+		edit    api.ServerChange
+		wait    time.Duration
+		counted api.ServerState
+	}{
+		"a confirmation":                      {last: honest, counted: api.StateConfirmed},
+		"a check that proved nothing":         {last: distant, counted: api.StateUnprovable},
+		"a rejection under a longer interval": {casper, api.ServerChange{IntervalSeconds: 5}, interval, api.StateOutside},
+		"a rejection under another position":  {last: casper, edit: api.ServerChange{Position: &api.Point{Lat: 39, Lon: -105}}, counted: api.StateOutside},
+		"a confirmation under another one":    {last: honest, edit: api.ServerChange{Position: &api.Point{Lat: 39, Lon: -105}}},
+		"a shortened one that has run out":    {last: casper, edit: api.ServerChange{IntervalSeconds: 5}, wait: 2 * interval},
+		"a rejection that has run out":        {last: casper, wait: 2 * interval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			fromMs := r.NowMs()
+			r.enrol("a")
+			r.check("a", honest)
+			r.fail(3 * interval)
+			r.check("a", each.last)
+			r.fail(time.Second)
+			each.edit.Labels = []string{"rival"}
+			r.change("a", each.edit)
+			r.fail(each.wait)
+			require.NoError(t, r.relabel("a", 0, "acme"))
+			r.fail(time.Second)
+			r.change("a", api.ServerChange{IntervalSeconds: 3600})
+			r.fail(time.Second)
+			r.change("a", api.ServerChange{Labels: []string{"rival"}, Position: &api.Point{Lat: 39.5, Lon: -105}})
+			r.check("a", casper)
+
+			times := r.stated("acme", fromMs).StateMs
+			if each.counted == "" {
+				assert.Equal(t, map[api.ServerState]int64{api.StateSilent: 2000}, times)
+				assert.Empty(t, r.exported())
+				return
+			}
+			assert.Equal(t, map[api.ServerState]int64{each.counted: 2000}, times)
+			assert.Equal(t, []uint64{2}, r.exported())
+		})
+	}
+}
+
+func TestACustomerHasARejectionFromBeforeARemoval(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.remove("a")
+	r.fail(interval)
+	back := api.Server{Name: "a", Placement: denver, Key: r.key("a").Public().String()}
+	back.IntervalSeconds, back.Labels = 5, []string{"acme"}
+	_, err := r.tenant.Enrol(t.Context(), []api.Server{back})
+	require.NoError(t, err)
+	r.fail(time.Second)
+	require.Positive(t, r.stated("acme", fromMs).StateMs[api.StateOutside])
+	assert.Equal(t, []uint64{1}, r.exported())
+}
+
+func TestExportsFromManyTimesShareOneSearch(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.fail(time.Hour)
+	list := listOf(500, 0)
+	for _, site := range []string{"Old", "New", "Newer"} {
+		for i := range list {
+			list[i].Site, list[i].Labels = site, []string{"acme"}
+		}
+		_, err := r.tenant.Enrol(t.Context(), list)
+		require.NoError(t, err)
+		r.fail(time.Second)
+	}
+	heapBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := heapBytes()
+	for ms := range int64(300) {
+		names, _, err := r.Labelled(t.Context(), cobalt, "acme", fromMs+ms)
+		require.NoError(t, err)
+		require.Len(t, names, len(list))
+	}
+	assert.Less(t, heapBytes()-before, int64(10<<20))
+}
+
+func TestARemovalIsToldToTheCustomerThatHadTheServerThen(t *testing.T) {
+	r, hosts := newRig(t), ""
+	r.enrol("a")
+	require.NoError(t, r.relabel("a", 0, "acme"))
+	r.check("a", casper)
+	require.Len(t, r.news(&hosts, r.Service), 1)
+	r.serve(time.Minute)
+	require.NoError(t, r.relabel("a", 0, "beta"))
+	r.serve(time.Minute)
+	r.remove("a")
+	r.serve(10 * time.Minute)
+	require.Len(t, r.news(&hosts, r.coordinator()), 1)
+	for label, removed := range map[string]bool{"acme": false, "beta": true} {
+		own, err := r.tenant.FleetChangesOf(t.Context(), label, "")
+		require.NoError(t, err)
+		require.Len(t, own.Changes, 1, label)
+		assert.Equal(t, removed, own.Changes[0].Removed, label)
+	}
+}
+
+func TestNoStatementForALabelListsAnotherCustomersComingAndGoing(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	for _, labels := range [][]string{{"acme"}, {"acme", "beta"}, {"acme"}, {"beta"}, {"gamma"}, {"acme"}} {
+		require.NoError(t, r.relabel("a", 0, labels...))
+		r.fail(time.Second)
+	}
+	r.change("a", api.ServerChange{IntervalSeconds: 5})
+	r.fail(time.Second)
+	r.remove("a")
+	editedAt := func() (seconds []int64) {
+		for _, edit := range r.stated("acme", fromMs).Edits {
+			seconds = append(seconds, (edit.At.UnixMilli()-fromMs)/1000)
+		}
+		return seconds
+	}
+	assert.Equal(t, []int64{3, 5, 6}, editedAt(), "the host's key")
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return r.Forget(t.Context(), tx, cobalt, "a") }))
+	assert.Equal(t, []int64{3, 5, 6}, editedAt(), "after the erasure")
 }
 
 func TestALongListCountsAsAShortOneDoes(t *testing.T) {

@@ -26,8 +26,8 @@ func (s *Service) wasInUse(ctx context.Context, tenant, label string, c *calenda
 		end = scoped(tenant, ledger.LastKey)
 	}
 	reached := scoped(tenant, "")
-	if id, cut := s.searches.LoadAndDelete(search); cut {
-		reached = id.(string)
+	if id, cut := s.searches.Take(search); cut {
+		reached = id
 	}
 	var failure error
 	err := days.While(ctx, s.Catalog, reached, end, func(id string, stored *packed[day]) bool {
@@ -36,7 +36,7 @@ func (s *Service) wasInUse(ctx context.Context, tenant, label string, c *calenda
 		return !used && failure == nil
 	})
 	if ctx.Err() != nil {
-		s.searches.Store(search, reached)
+		s.searches.Put(search, reached, len(tenant)+len(label)+len(reached))
 	}
 	return used, cmp.Or(err, failure)
 }

@@ -11,7 +11,6 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
-	"sync"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/version"
@@ -25,8 +24,6 @@ const (
 	labelSeparator = ";"
 	// longBytesInServer is how many bytes of long lists weigh as much as one more server in a part of an edit.
 	longBytesInServer = 2 << 10
-	// mostMemberships bounds the answers that are remembered.
-	mostMemberships = 100_000
 )
 
 var (
@@ -63,19 +60,12 @@ func (s *server) hasLabel(label string) bool {
 	return found
 }
 
-// memberships remembers which stored lists have which labels.
-type memberships struct {
-	mu    sync.Mutex
-	known map[[2]string]bool
-}
+// A membership is the question whether the stored list with an id has a label.
+type membership struct{ id, label string }
 
 // listHas reports whether the stored list with an id has a label.
 func (s *Service) listHas(ctx context.Context, id, label string) (bool, error) {
-	m, key := &s.memberships, [2]string{id, label}
-	m.mu.Lock()
-	has, known := m.known[key]
-	m.mu.Unlock()
-	if known {
+	if has, known := s.memberships.Get(membership{id, label}); known {
 		return has, nil
 	}
 	stored, found, err := storedLists.Get(ctx, s.Catalog, id)
@@ -86,13 +76,8 @@ func (s *Service) listHas(ctx context.Context, id, label string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	has = bytes.Contains(joined, joinLabels(label))
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.known == nil || len(m.known) == mostMemberships {
-		m.known = map[[2]string]bool{}
-	}
-	m.known[key] = has
+	has := bytes.Contains(joined, joinLabels(label))
+	s.memberships.Put(membership{id, label}, has, len(id)+len(label))
 	return has, nil
 }
 

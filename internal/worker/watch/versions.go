@@ -25,6 +25,9 @@ type versionSearch struct {
 // An idRange is from one id to just before another.
 type idRange struct{ from, to string }
 
+// idRangeBytes is the most that one takes.
+const idRangeBytes = 320
+
 // findFormer fills in the versions that a map lacks. Most were in force at a steady time or later.
 func (s *Service) findFormer(ctx context.Context, tenant string, fromMs int64, versions map[string]*server) error {
 	key := versionSearch{tenant: tenant, fromMs: fromMs}
@@ -38,16 +41,14 @@ func (s *Service) findFormer(ctx context.Context, tenant string, fromMs int64, v
 	if err := s.migrateFormer(ctx, tenant); err != nil {
 		return err
 	}
-	if known, repeated := s.barren.LoadAndDelete(key); repeated {
-		search.barren = known.([]idRange)
-	}
+	search.barren, _ = s.barren.Take(key)
 	since := formerID(tenant, max(0, fromMs-clockSlack.Milliseconds()), "")
 	err := search.through(ctx, idRange{since, scoped(tenant, ledger.LastKey)})
 	if err == nil { // If verdicts expired uncounted, or clocks were ahead before version 2, a version is counted for longer than its end is dated.
 		err = search.through(ctx, idRange{formerID(tenant, 0, ""), since})
 	}
 	if err != nil && len(search.barren) > 0 {
-		s.barren.Store(key, search.barren)
+		s.barren.Put(key, search.barren, len(search.barren)*idRangeBytes)
 	}
 	return err
 }

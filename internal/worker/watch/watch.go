@@ -62,9 +62,6 @@ type Service struct {
 	Config
 	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
-	searches  sync.Map // labelSearch to the id of the day at which it was cut short
-	barren    sync.Map // versionSearch to the []idRange that it had ruled out when it was cut short
-	tenures   sync.Map // tenureSearch to the *pastTenures that it has found lately
 	serving   *serving.Service
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
@@ -82,7 +79,7 @@ type Service struct {
 	largeFleet int
 	// mostLongLabels is api.MaxManyLabels.
 	mostLongLabels int
-	memberships    memberships
+	memos
 }
 
 // New returns a service. Mount gives it routes, and Run must be running for them to be right.
@@ -91,7 +88,7 @@ func New(config Config) *Service {
 		Ledger: config.Ledger, Catalog: config.Catalog, Checks: config.Checks, Fleet: new(enrolled), Keys: config.Keys, Probe: config.Probe, Log: config.Log,
 	})
 	return &Service{
-		Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
+		Config: config, serving: agents, memos: newMemos(), reportVerdicts: 250_000, reportRows: 3 * api.LargeFleet, serverDays: api.MaxServerDays,
 		partRecords: 1000, stepBytes: 512 << 10, claimLasts: 3 * time.Second, feedPages: 10_000, largeFleet: api.LargeFleet, mostLongLabels: api.MaxManyLabels,
 	}
 }
