@@ -85,7 +85,6 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		defer close(stopped)
 		k.run(ctx)
 	}()
-	go c.checkInWithEarlierLeaders(ctx)
 	return func() {
 		cancel()
 		select {

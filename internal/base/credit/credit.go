@@ -11,11 +11,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/codec"
-	"regioncheck/internal/base/version"
 )
-
-// FromLeader is the leader's bank. Claims were of another form before it, so until then each coordinator keeps its own.
-var FromLeader = version.Since(version.V4, "one budget of saves for all coordinators, and rehearsals of the ledger's capacity")
 
 // A Claim is one user's word on its load. Rates are a second.
 type Claim struct {

@@ -17,12 +17,9 @@ func (m *Message) Inherited() bool {
 	return !slices.ContainsFunc(m.raft.GetEntries(), func(e *raftpb.Entry) bool { return hasPayload(e) && e.GetTerm() == m.raft.GetTerm() })
 }
 
-// hasPayload is false of the few bytes that a new leader must commit, or a coordinator of release 0.7.0 that starts.
+// hasPayload is false of the few bytes that a new leader must commit.
 func hasPayload(e *raftpb.Entry) bool {
 	if e.GetType() != raftpb.EntryNormal || len(e.GetData()) <= entry.HeaderSize {
-		return false
-	}
-	if entry.ListsCoordinators(e.GetData()) {
 		return false
 	}
 	kind := entry.Kind(e.GetData()[0])

@@ -17,7 +17,7 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
 	}
-	if txn.Writes(entry.VersionKey) || txn.Writes(entry.GivenUpKey) || txn.Writes(entry.CoordinatorsKey) {
+	if txn.Writes(entry.VersionKey) || txn.Writes(entry.GivenUpKey) {
 		return nil, fmt.Errorf("%w: only the ledger writes the cluster version and the list of coordinators", entry.ErrInvalid)
 	}
 	outcome, err := e.proposeCovering(request, list.Removals)

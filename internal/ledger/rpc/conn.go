@@ -81,7 +81,7 @@ const (
 	KindTime         Kind = 62
 	KindRaiseVersion Kind = 63
 	KindPassOn       Kind = 70
-	KindCheckIn      Kind = 80 // Release 0.7.0 also sends 81, and needs no reply to it.
+	KindCheckIn      Kind = 80 // 81 is not to be used again.
 	KindAwaitArchive Kind = 115
 	KindDropArchive  Kind = 116
 	KindClaim        Kind = 110
