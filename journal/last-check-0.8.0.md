@@ -38,7 +38,7 @@ That is 168,351 verdicts, of which 31,527 were returned by several coordinators,
 | Flag | What it was |
 |---|---|
 | Early expiry | [The new bug](bugs/challenge-expired-at-birth.md) |
-| Stalls | Two [known issues](../docs/known-issues.md#the-ledger-stops). No verdict came in 10 s after every node had died, while the bucket lost replies for the first 7 of them. And the ledger waited for a replica that had been cut off under a second before another restarted. |
+| Stalls | Two [known issues](../README.md#the-ledger-stops). No verdict came in 10 s after every node had died, while the bucket lost replies for the first 7 of them. And the ledger waited for a replica that had been cut off under a second before another restarted. |
 | Usage | One answer in 409 was no count of a start of the log. It said that it was incomplete, and counting passes over a pack that the bucket fails to give. The complete answers were right. The rule asked for more than the manual, and now holds such an answer only to the log's totals. |
 | Void | The tester's wrapper for slow disks undid the step of a restarted replica's clock, so the bucket refused that replica, and the final log could not be read. Nothing was judged. |
 
