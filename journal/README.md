@@ -3,7 +3,7 @@
 Each file is one decision: the problem, the options with their numbers, the choice and the wrong guesses. It describes the code of its
 day, in the words of its day. [The docs](../README.md#documentation) describe the product as it is.
 
-[bugs/](bugs) has one file for each bug that is open, or was fixed in 0.5.0, 0.5.1 or 0.7.0, and for some of 0.6.0. The testers who found them were models.
+[bugs/](bugs) has one file for each bug that is open, or was fixed in 0.5.0, 0.5.1, or from 0.7.0 on, and for some of 0.6.0. The testers who found them were models.
 [One table](known-bugs-0.6.0.md) says what became of each bug that 0.6.0 admitted, and [the last check](last-check-0.7.0.md) what was found before 0.7.0.
 
 ## Geometry and the rule
@@ -278,3 +278,13 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Ten thousand new seeds, before 0.8.0](seeds-0.8.0.md)
 - [A second reading of the last changes before 0.8.0](saves-second-reading.md)
 - [The last checks of 0.8.0](release-0.8.0.md)
+
+## 0.9.0
+
+- [A verdict is returned only once a majority has noted its commit](attested-commits.md)
+- [Only one history serves](overlapping-witnesses.md)
+- [Keeping the backup on time beside a bucket that drops requests](backup-under-faults.md)
+- [One rule for a leader that cannot do its job](leaders-duties.md)
+- [What to do about two clocks that lose time](clocks-that-lose-time.md)
+- [Travel from every earlier place](travel-from-every-place.md)
+- [A cheater who checks again](checking-again.md)
