@@ -17,7 +17,7 @@ That leaves out verifiers on loopback addresses. A trial on one machine must lis
 
 **A bug of that cure,** found by the tester of verdicts (a model). Denver and four suburbs, 37 km across in all, were listed as three metros and gave CONFIRMED, since a city could not have suburbs on two sides.
 A city between two suburbs has the same shape as a town between two metros, so no rule of positions can tell them apart. From cluster version 5 both are one metro, as the glossary says, and the loss of coverage is guarded where it happens:
-an invitation, a move and `upgrade finish` are refused if the joining would leave a region too few. Two open invitations that do so only together are not caught. None of the lab's three fleets is listed differently.
+an invitation, a move and `upgrade finish` are refused if the joining would leave a region too few. None of the lab's three fleets is listed differently.
 The tests are `TestACityHasSuburbsOnAllSidesWithinTheWidthOfAMetro` and `TestWhatWouldJoinMetrosAndLeaveTooFewIsRefused`.
 
 **More bugs of the fix,** found by a tester (a model) and by reading. The rule was private to enrolment, so nothing that foretells coverage knew it.

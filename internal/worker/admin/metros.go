@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,29 @@ func (s *service) refuseJoiningMetros(snapshot *catalog.Snapshot, active version
 	if err != nil {
 		return err
 	}
-	return v.refuseJoiningMetros(active, changed...)
+	return v.refuseBesideInvited(active, s.Registry.Invited(snapshot), changed...)
+}
+
+// refuseBesideInvited weighs a change both without the verifiers that are invited and with them, since a join is not refused.
+// A loss that those would bring by themselves stops no change of a node, which may be what mends the cluster.
+func (v *view) refuseBesideInvited(active version.Cluster, open []api.OpenInvitation, changed ...api.NodeSpec) error {
+	var invited []api.NodeSpec
+	var names []string
+	for _, invitation := range open {
+		node := invitation.Node
+		if node.Role == string(identity.Verifier) && !slices.ContainsFunc(changed, func(c api.NodeSpec) bool { return c.Name == node.Name }) {
+			invited, names = append(invited, node), append(names, node.Name)
+		}
+	}
+	if err := v.refuseJoiningMetros(active, changed...); err != nil || len(invited) == 0 {
+		return err
+	}
+	lostAnyway := len(changed) > 0 && v.refuseJoiningMetros(active, invited...) != nil
+	var refusal *api.Problem
+	if !lostAnyway && errors.As(v.refuseJoiningMetros(active, slices.Concat(invited, changed)...), &refusal) {
+		return api.Refuse(api.CodeConflict, "with the open invitations of %s, %s", some(names), refusal.Detail)
+	}
+	return nil
 }
 
 // refuseJoiningMetros counts every listed verifier, because those that are down or drained can return. A verifier that moves
@@ -34,17 +57,20 @@ func (v *view) refuseJoiningMetros(active version.Cluster, changed ...api.NodeSp
 		grown.serving = append(grown.serving, v.relisted(spec))
 	}
 	after := grown.withMetros(enrol.MetrosAt(active, v.snapshot, changed...))
-	lost := newly(before.unsurrounded(), after.unsurrounded())
-	for _, held := range v.heldTenants() {
-		lost = held.add(lost, newly(held.view(&before, nil).unsurrounded(), held.view(after, changed).unsurrounded()))
-	}
 	var joins []string
 	for i, l := range before.serving {
 		if joined := after.serving[i].Metro; joined != l.Metro {
 			joins = append(joins, fmt.Sprintf("%q as %q", l.Metro, joined))
 		}
 	}
-	if len(lost) == 0 || len(joins) == 0 {
+	if len(joins) == 0 {
+		return nil
+	}
+	lost := newly(before.unsurrounded(), after.unsurrounded())
+	for _, held := range v.heldTenants() {
+		lost = held.add(lost, newly(held.view(&before, nil).unsurrounded(), held.view(after, changed).unsurrounded()))
+	}
+	if len(lost) == 0 {
 		return nil
 	}
 	slices.Sort(joins)

@@ -52,6 +52,26 @@ func TestWhatWouldJoinMetrosAndLeaveTooFewIsRefused(t *testing.T) {
 	assert.ErrorContains(t, chain.refuseJoiningMetros(version.V5), refusal)
 }
 
+func TestOpenInvitationsCountTowardsJoiningMetros(t *testing.T) {
+	// The first and the third are 60 km apart, and it takes both of these towns to join them.
+	v, one, other := viewAround(t, 30, 200, 30, 200), verifierAt(4, 10), verifierAt(6, 10)
+	v.listed[3].Metro = v.listed[1].Metro
+	invited := func(specs ...api.NodeSpec) (open []api.OpenInvitation) {
+		for _, spec := range specs {
+			open = append(open, api.OpenInvitation{Node: spec})
+		}
+		return open
+	}
+	assert.NoError(t, v.refuseBesideInvited(version.V5, nil, other))
+	assert.ErrorContains(t, v.refuseBesideInvited(version.V5, invited(one), other), `with the open invitations of v4, that would count "town2" as "town0"`)
+	assert.ErrorContains(t, v.refuseBesideInvited(version.V5, invited(one, other)), "too few metros for R", "a finish")
+
+	again := other
+	again.Name = one.Name
+	assert.NoError(t, v.refuseBesideInvited(version.V5, invited(one), again), "it takes the place of its earlier invitation")
+	assert.NoError(t, v.refuseBesideInvited(version.V5, invited(one, other), verifierAt(0, 30)), "a replacement is not the cause")
+}
+
 func TestAProposalIsWeighedByTheMetrosThatItWouldList(t *testing.T) {
 	v := viewAround(t, 10, 200, 200, 200)
 	moved := []api.NodeSpec{verifierAt(1, 10), verifierAt(2, 10)}
