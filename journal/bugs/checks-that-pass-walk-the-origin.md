@@ -9,6 +9,9 @@ position was stale, vague or missing. Before that, any check that passed could m
 
 **Fix.** Rule 7 forgets a place only once another implies it, and keeps up to 12. [The design](../travel-from-every-place.md) has the options.
 
-**Cost.** A subject with two keys that are proven far apart is now refused with both, where the earlier key went on passing. Each further origin adds about 110 bytes to a record.
+**Cost.** A subject with two keys that are proven far apart is now refused with both, where the earlier key went on passing. Each further origin adds about 110 bytes to a record, and 400 characters to a token, which the tenant stores.
 
 **Tests.** `TestNoChainOfChecksPassesASubjectFasterThanTheLimit`, `TestASubjectWhoKeepsToTheLimitIsNeverDoubted`, `TestNoConfirmedCheckClearsTravel` and `TestAFakedDeviceCannotAverageMoreThanTheLimit`.
+
+**Open.** A chain that needs a thirteenth origin forgets one, and can then pass somewhat out of that one's reach (`TestKnownAChainThatNeedsOverTwelveOriginsForgetsAPlace`).
+The design says why no token of bounded size is exact, and how far this goes.
