@@ -3,7 +3,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -82,19 +81,7 @@ func TestKnownDamageToTheBackupIsNoticedAtOnce(t *testing.T) {
 
 func TestKnownTheBackupGoesOnAtOnceAfterARestartBeforeItsFirstBase(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		s := startShipping(t, 1)
-		time.Sleep(mostLost)
-		tape, _ := s.fetch()
-		s.Nodes[0].Archive = filtered{s.archive, func(name string, size int64) (int64, error) {
-			if strings.HasSuffix(name, "-snapshot") {
-				return 0, errors.New("the base is slow")
-			}
-			return size, nil
-		}}
-		s.takeArchive(s.restoreFrom(tape))
-		time.Sleep(mostLost)
-		s.Nodes[0].ScrubEvery = time.Minute
-		s.restartWith(s.archive)
+		s := restartBeforeFirstBase(t)
 		last := s.save("ann")
 		time.Sleep(mostLost)
 		backedUp := s.backedUp()

@@ -62,21 +62,28 @@ func TestABackupThatHasStoppedKeepsNoErasedDataOnTheDisks(t *testing.T) {
 	})
 }
 
+// restartBeforeFirstBase returns a restored ledger that has taken the archive, and has then restarted before it could put a base.
+func restartBeforeFirstBase(t *testing.T) shipper {
+	t.Helper()
+	s := startShipping(t, 1)
+	time.Sleep(mostLost)
+	tape, _ := s.fetch()
+	s.Nodes[0].Archive = filtered{s.archive, func(name string, size int64) (int64, error) {
+		if strings.HasSuffix(name, "-snapshot") {
+			return 0, errors.New("the base is slow")
+		}
+		return size, nil
+	}}
+	s.takeArchive(s.restoreFrom(tape))
+	time.Sleep(mostLost)
+	s.Nodes[0].ScrubEvery = time.Minute // So a restart waits 30 s before it puts a base.
+	s.restartWith(s.archive)
+	return s
+}
+
 func TestTheStatusSaysThatTheBackupIsLateThoughNoRequestFails(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		s := startShipping(t, 1)
-		time.Sleep(mostLost)
-		tape, _ := s.fetch()
-		s.Nodes[0].Archive = filtered{s.archive, func(name string, size int64) (int64, error) {
-			if strings.HasSuffix(name, "-snapshot") {
-				return 0, errors.New("the base is slow")
-			}
-			return size, nil
-		}}
-		s.takeArchive(s.restoreFrom(tape))
-		time.Sleep(mostLost)
-		s.Nodes[0].ScrubEvery = time.Minute // So a restart waits 30 s before it puts a base.
-		s.restartWith(s.archive)
+		s := restartBeforeFirstBase(t)
 		s.save("ann")
 		time.Sleep(mostLost + time.Second)
 		require.Contains(t, s.member().ArchiveProblem, "behind")
