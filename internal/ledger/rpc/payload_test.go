@@ -55,7 +55,7 @@ func FuzzPayloads(f *testing.F) {
 
 func TestFrameRefusals(t *testing.T) {
 	_, err := readFrame(bytes.NewReader(append([]byte{1}, make([]byte, 15)...)), new(version.Known))
-	require.ErrorContains(t, err, "first install release 0.7.0")
+	require.ErrorContains(t, err, "first install release 0.8.0")
 	_, err = readFrame(bytes.NewReader(append([]byte{6}, bytes.Repeat([]byte{255}, 15)...)), new(version.Known))
 	require.ErrorContains(t, err, "over the limit")
 }
