@@ -44,6 +44,18 @@ The first needs X to be kept, and the second forbids it. So something more must 
 A save takes one more round trip to the nearest majority, and one sync of a few bytes. It takes no more work for each verdict: an entry costs each follower two small messages and at most one such sync, and there are about 250 entries a second at any high load.
 Twice as many saves are in flight on a long route. A sole voter pays nothing.
 
+`regionlab herd --no-faults --seconds 30` at 100,000 saves a second, with five replicas in zones, on 32 cores. Three runs each, in turn, of the commits before and after:
+
+| | Before | After |
+|---|---|---|
+| A save's typical wait, ms | 83, 77, 76 | 88, 89, 88 |
+| Its p99, ms | 131, 104, 103 | 117, 115, 115 |
+| The replicas' CPU for each save, µs | 86.2, 65.6, 61.9 | 69.9, 70.8, 66.0 |
+| Checks missed | 0 | 0 |
+| Time that the host took | 2%, 0, 0 | 0 |
+
+So it costs about 12 ms there, and perhaps 7% of the replicas' CPU. A majority that spans a continent pays that longer trip twice.
+
 It begins with cluster version 5. Until `upgrade finish`, a force can lose what it could in 0.8.0.
 
 A force still asks for the coordinators, or for `--without-coordinator`, when its logs have verdicts in doubt. It cannot know that its disks are all good, and if one is not, a mark can still save a verdict.

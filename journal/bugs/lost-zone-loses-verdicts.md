@@ -9,6 +9,8 @@ One or two returned verdicts were set aside, though a surviving disk had them: i
 
 **Fix.** No reply shows a verdict until a majority has synced a note of its commit. [The design](../attested-commits.md) has the argument, the cost and the other options.
 
+**Result.** The script held in 20 runs of four clusters each, and so did its control.
+
 **What failed.** A trial patch committed the best log's tail. The simulation shows it giving a second verdict when one survivor is on an old disk.
 
 **Tests.** `TestAForceKeepsTheLastVerdictOfALostZone`, `TestNoReplyShowsAVerdictBeforeItsCommitIsNoted` and `TestRandomLostZonesLoseNoVerdictAndGiveNoSecond`, which combines a force, old disks and a coordinator that is given up.
