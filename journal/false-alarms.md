@@ -21,7 +21,7 @@ It restarts a replica just as a silent one is being [suspended](suspended-voters
 
 The catalog already had each node's last start, so nothing new is stored. If it has none at all, every node counts.
 
-A verifier with no start is left out of the witnesses until it is heard. It is still expected everywhere else, so findings against it count.
+A verifier with no start is left out of the witnesses. At first it counted once it was heard, but then [two quorums need not overlap](overlapping-witnesses.md). It is still expected everywhere else, so findings against it count.
 
 For a learner beside two voters there were three ways:
 

@@ -154,7 +154,7 @@ func TestAnOldLeadersUncommittedEntriesAreNeverSigned(t *testing.T) {
 	})
 }
 
-func TestWithNoNoteOnlyARunningCoordinatorConfirmsTheLastVerdict(t *testing.T) {
+func TestOnlyARunningCoordinatorConfirmsTheLastVerdict(t *testing.T) {
 	t.Parallel()
 	for _, running := range []bool{true, false} {
 		eachRunbook(t, func(t *testing.T, cluster *ledgertest.Cluster, follow runbook) {

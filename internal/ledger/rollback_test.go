@@ -331,6 +331,7 @@ func testARestoreKeepsTheLastVerdictOfASurvivorThatIsBehind(t *testing.T) {
 	followers[1].Freeze()
 	returned := save(t, c, proposal(c, "north", "ann"))
 	survivor.Kill()
+	survivor.ForgetCommit() // so that only the mark shows it
 	followers[1].Thaw()
 	save(t, c, proposal(c, "south", "bob"))
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})

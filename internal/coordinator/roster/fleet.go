@@ -17,10 +17,10 @@ func (f fleet) Census() (census witness.Census) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, m := range f.members {
-		heard := m.view.Load().issuer != nil
-		if m.planned && !heard {
+		if m.planned { // Even one that is heard. Another coordinator may leave it out, and their quorums must overlap.
 			continue
 		}
+		heard := m.view.Load().issuer != nil
 		if m.expected {
 			census.Expected = append(census.Expected, m.name)
 		}

@@ -196,3 +196,17 @@ func TestOneVerifierIsAWitnessOnlyIfAnOperatorHasVouchedForTheLedger(t *testing.
 	vouched = true
 	require.True(t, r.book.Witnessed())
 }
+
+func TestVerifiersThatHaveNeverCheckedInMakeUpNoQuorum(t *testing.T) {
+	r := coldRig(t, 8)
+	r.become(nil, &marks{own: "mark"})
+	r.book.RequireWitness()
+	expected := fleet{r.Roster}.Census().Expected
+	r.Plan(expected[:4])
+	for i, f := range r.fleet[:7] {
+		require.False(t, r.book.Witnessed(), "with %d heard", i)
+		f.stream.relayed = 1
+		r.beat(f)
+	}
+	require.True(t, r.book.Witnessed())
+}
