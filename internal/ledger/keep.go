@@ -126,12 +126,6 @@ func (k *keptMarks) err() error {
 	return nil
 }
 
-func (k *keptMarks) latest() entry.Mark {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.own
-}
-
 // keep returns nil once the file has one of the client's own marks, or a later one, and the witnesses know of its history.
 func (c *Client) keep(ctx context.Context, mark entry.Mark) error {
 	if err := c.histories.await(ctx, mark.History()); err != nil {
