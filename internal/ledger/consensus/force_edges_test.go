@@ -57,7 +57,7 @@ func TestTheBestLogOfAForceAppliesItsOwnPromotion(t *testing.T) {
 		m.disk.state.Term, m.view = term, known
 	}
 	founder.disk, founder.progress = other.disk.clone(), other.progress
-	best.disk.commit, best.progress, s.operated, s.packets = 2, Progress{}, true, nil
+	best.disk.commit, best.progress, best.noted, s.operated, s.packets = 2, Progress{}, entry.Position{}, true, nil
 	s.isolate()
 	s.revive()
 	require.True(t, s.until(resumesWithin, func() bool { return s.leader() == best }), "%s", s)
