@@ -330,3 +330,19 @@ func TestEarlyPiecesGoOnFromThoseOfEarlierRestarts(t *testing.T) {
 		}
 	})
 }
+
+func TestTheBackupsAgeCountsTheEarlyPiecesOfEarlierRestarts(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		time.Sleep(mostLost)
+		s.Nodes[0].ScrubEvery = time.Hour // So no wait for the archive ends.
+		for restart := range 3 {
+			s.restartWith(s.archive)
+			require.Less(t, s.backupAge(), 5*time.Second, "after restart %d", restart)
+			require.NotContains(t, s.member().ArchiveProblem, "behind")
+			s.save(forgotten)
+			remove(t, s.Client(), forgotten) // It makes the replica pack its log.
+			time.Sleep(mostLost)
+		}
+	})
+}

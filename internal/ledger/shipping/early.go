@@ -68,19 +68,21 @@ func NewEarlyWriter(ctx context.Context, leader Leader) (*Writer, error) {
 	if !linkedRuns.On(leader.Store.Applied().Version) {
 		return w, nil
 	}
-	earlier, err := w.lastEarlyPiece(ctx)
+	listed, err := w.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := w.lastEarlyPiece(listed)
 	if earlier.upTo != 0 {
 		w.pieceFile += fmt.Sprintf(linkSuffix, earlier.epoch, earlier.upTo)
+		listed.admitLinked(earlier, w.series, listed.runs())
+		w.linked = listed.of(w.series, kindPiece).where(func(o object) bool { return o.file != "" })
 	}
 	return w, err
 }
 
 // lastEarlyPiece finds the furthest that ends with an entry of the leader's log.
-func (w *Writer) lastEarlyPiece(ctx context.Context) (link, error) {
-	listed, err := w.list(ctx)
-	if err != nil {
-		return link{}, err
-	}
+func (w *Writer) lastEarlyPiece(listed objects) (link, error) {
 	slices.SortFunc(listed, func(a, b object) int { return cmp.Compare(b.last, a.last) })
 	for _, o := range listed.of(w.series, kindRows) {
 		r, early := o.run()
@@ -94,9 +96,8 @@ func (w *Writer) lastEarlyPiece(ctx context.Context) (link, error) {
 	return link{}, nil
 }
 
-// admitEarly makes ordinary pieces of one run, among those that count. That is the one whose verdicts and changes go furthest,
-// since an idle clone's may be longer.
-func (all objects) admitEarly(ctx context.Context, archive pack.Archive) error {
+// runs returns the places of each run's pieces.
+func (all objects) runs() map[run][]int {
 	runs := map[run][]int{}
 	for i, o := range all {
 		if o.kind != kindRows {
@@ -106,6 +107,13 @@ func (all objects) admitEarly(ctx context.Context, archive pack.Archive) error {
 			runs[r] = append(runs[r], i)
 		}
 	}
+	return runs
+}
+
+// admitEarly makes ordinary pieces of one run, among those that count. That is the one whose verdicts and changes go furthest,
+// since an idle clone's may be longer.
+func (all objects) admitEarly(ctx context.Context, archive pack.Archive) error {
+	runs := all.runs()
 	if len(runs) == 0 {
 		return nil
 	}
@@ -148,10 +156,15 @@ func (all objects) admit(places []int, upTo uint64, runs map[run][]int) {
 		}
 	}
 	for l, s := range links {
-		for r, earlier := range runs {
-			if r.series == s && r.epoch == l.epoch {
-				all.admit(earlier, min(upTo, l.upTo), runs)
-			}
+		all.admitLinked(link{l.epoch, min(upTo, l.upTo)}, s, runs)
+	}
+}
+
+// admitLinked is admit for the pieces of a series that a link stands for.
+func (all objects) admitLinked(l link, s series, runs map[run][]int) {
+	for r, places := range runs {
+		if r.series == s && r.epoch == l.epoch {
+			all.admit(places, l.upTo, runs)
 		}
 	}
 }

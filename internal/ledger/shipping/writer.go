@@ -72,6 +72,8 @@ type Writer struct {
 	key    []byte
 	// pieceFile is set if its pieces are early ones.
 	pieceFile string
+	// linked are the early pieces of earlier writers that a recovery takes with those.
+	linked objects
 	// began is the last entry that was applied when the writer was made, and keyRev a revision that has its key.
 	began, keyRev uint64
 	// shippingAfter is where the pieces that ShipLog is putting begin, and otherwise idle.
@@ -142,7 +144,7 @@ func (w *Writer) checkSeries(ctx context.Context) error {
 }
 
 // Reach returns the last entry that a recovery would have, or 0.
-func (w *Writer) Reach() uint64 { return w.objects().reach(w.series) }
+func (w *Writer) Reach() uint64 { return append(w.objects(), w.linked...).reach(w.series) }
 
 // Turn returns that of the claim which the series is under.
 func (w *Writer) Turn() uint64 { return w.series.turn }
