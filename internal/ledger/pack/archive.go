@@ -36,6 +36,15 @@ func LandsWithin(a Archive) time.Duration {
 	return 15 * time.Minute
 }
 
+// SyncsWithin returns how long an archive may take to make durable a put that it has acknowledged. Some stores answer from
+// their memory, which Linux writes out after about 30 s. An archive can state another bound with a method of this name.
+func SyncsWithin(a Archive) time.Duration {
+	if bounded, ok := a.(interface{ SyncsWithin() time.Duration }); ok {
+		return bounded.SyncsWithin()
+	}
+	return 5 * time.Minute
+}
+
 // CheckWritable fails if the archive would refuse this process's puts. It changes nothing, and so is safe in a ledger that has no claim.
 // An archive can tell with a method of this name.
 func CheckWritable(ctx context.Context, a Archive) error {
@@ -133,19 +142,24 @@ func (f Folder) UseArchived(ctx context.Context, info *Info, use func(*Reader) e
 	}
 }
 
+// ReadBack returns nil if the archive's copy of a pack is whole and purged, and has all that the file has.
+func (f Folder) ReadBack(ctx context.Context, info *Info, p Purge) error {
+	return f.UseArchived(ctx, info, func(r *Reader) error {
+		if err := p.requirePurged(r); err != nil {
+			return err
+		}
+		return f.checkAgainstFile(ctx, info, r)
+	})
+}
+
+// NeedsUpload reports whether an error of ReadBack is one that an upload mends.
+func NeedsUpload(err error) bool { return Lost(err) || errors.Is(err, errStale) }
+
 // Upload returns nil once the archive's copy of a pack has been read back whole and purged. The file, which must be purged, stays.
 // It calls unanswered if a request to put it may yet land.
 func (f Folder) Upload(ctx context.Context, info *Info, p Purge, unanswered func()) error {
-	readBack := func() error {
-		return f.UseArchived(ctx, info, func(r *Reader) error {
-			if err := p.requirePurged(r); err != nil {
-				return err
-			}
-			return f.checkAgainstFile(ctx, info, r)
-		})
-	}
 	// Another replica may have put it there.
-	if err := readBack(); !Lost(err) && !errors.Is(err, errStale) {
+	if err := f.ReadBack(ctx, info, p); !NeedsUpload(err) {
 		return err
 	}
 	if err := f.Use(ctx, info, (*Reader).checkSums); err != nil {
@@ -161,7 +175,7 @@ func (f Folder) Upload(ctx context.Context, info *Info, p Purge, unanswered func
 	if f.slices(info) { // Each has been read back.
 		return nil
 	}
-	return readBack()
+	return f.ReadBack(ctx, info, p)
 }
 
 func (f Folder) slices(info *Info) bool { return f.Slicing && f.large(info) }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"regioncheck/internal/ledger/consensus"
@@ -20,7 +21,20 @@ func (e *engine) asLedger() upkeep.Ledger {
 			}
 			return nil
 		},
+		Space: func() upkeep.Space {
+			free := e.freeSpace()
+			return upkeep.Space{Room: free - min(free, reserve), WithReserve: free - min(free, leastFree)}
+		},
 	}
+}
+
+// freeSpace is measured at once, so that it counts a file which has just been deleted.
+func (r *Replica) freeSpace() uint64 {
+	usage, err := r.cfg.FS.GetDiskUsage(r.cfg.Dir)
+	if err != nil {
+		return math.MaxUint64
+	}
+	return usage.AvailBytes
 }
 
 func (e *engine) newUpkeep() *upkeep.Service {

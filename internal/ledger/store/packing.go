@@ -27,6 +27,9 @@ func (o *Options) window() uint64 { return cmp.Or(o.Window, DefaultWindow) }
 
 func (o *Options) packBytes() uint64 { return min(o.window()/4, mostPacked) }
 
+// PackBytes returns how many bytes of the log go into one pack.
+func (s *Store) PackBytes() uint64 { return s.opts.packBytes() }
+
 // Backlog returns how many packs' worth the log is longer than so many windows. A pack is due at one beyond one window.
 func (s *Store) Backlog(windows int) float64 {
 	packed := s.Snapshot().logBytes
@@ -37,6 +40,11 @@ func (s *Store) Backlog(windows int) float64 {
 // holds removed data, and reports whether it did. Where it cuts and what it writes follow from the log alone, so
 // replicas make the same packs. Pack, Tidy, Fetch and Adopt must not run at once.
 func (s *Store) Pack(ctx context.Context, upTo uint64) (bool, error) {
+	return s.PackWithin(ctx, upTo, math.MaxUint64)
+}
+
+// PackWithin is Pack, but fails before it writes more than so many bytes of the pack.
+func (s *Store) PackWithin(ctx context.Context, upTo, mostBytes uint64) (bool, error) {
 	packed := s.Snapshot()
 	if now := s.Applied(); s.Backlog(1) < 1 && !s.cutDue(packed, now.Rev, now.TimeMs, followerLagMs) {
 		return false, nil
@@ -48,7 +56,7 @@ func (s *Store) Pack(ctx context.Context, upTo uint64) (bool, error) {
 	if cut, err := s.stepToCut(ctx, snap, upTo); err != nil || !cut {
 		return false, beyondRepair(err)
 	}
-	if err := s.packVerdicts(ctx, snap); err != nil {
+	if err := s.packVerdicts(ctx, snap, mostBytes); err != nil {
 		return false, err
 	}
 	return true, s.advance(snap)
@@ -66,11 +74,27 @@ func (s *Store) tenants() (names []string, err error) {
 	return names, err
 }
 
-var errNoVerdicts = errors.New("there is nothing to pack")
+var (
+	errNoVerdicts = errors.New("there is nothing to pack")
+	errNoRoom     = errors.New("the disk has no room for the pack")
+)
+
+type boundedWriter struct {
+	to   io.Writer
+	left uint64
+}
+
+func (w *boundedWriter) Write(b []byte) (int, error) {
+	if uint64(len(b)) > w.left {
+		return 0, errNoRoom
+	}
+	w.left -= uint64(len(b))
+	return w.to.Write(b)
+}
 
 // packVerdicts gives a snapshot the verdicts that it lacks. The pack is read back against the
 // chain, and a verdict that was left out would break that.
-func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot) error {
+func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot, mostBytes uint64) error {
 	tenants, err := s.tenants()
 	if err != nil {
 		return err
@@ -79,7 +103,7 @@ func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot) error {
 	var open openRows
 	before := snap.Verdicts
 	info, err := s.packs.Save(ctx, func(to io.Writer) (pack.Info, error) {
-		w := pack.NewWriter(ctx, to)
+		w := pack.NewWriter(ctx, &boundedWriter{to: to, left: mostBytes})
 		w.CommitToSubjects = pack.ProvableRedactions.On(snap.Version)
 		for _, tenant := range tenants {
 			if err := s.packTenant(ctx, snap, tenant, w, &open); err != nil {

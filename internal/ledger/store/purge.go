@@ -25,8 +25,8 @@ type purgedLedger interface {
 // A Purger takes removed data off the disk and out of the archive, and moves packs from one to the other.
 // It acts only on the removals that the snapshot holds, so that no snapshot lacks the reason why a verdict is gone.
 //
-// Purge, Recheck and RecheckDoubts belong to one goroutine, and Archive to another. Each works in jobs of one pack,
-// so neither waits for the other unless both want the same pack.
+// Purge, Recheck and RecheckDoubts belong to one goroutine, and Archive and Release each to another. Each works in jobs of one pack,
+// so none waits for another unless both want the same pack.
 type Purger struct {
 	Fence *Fence
 
@@ -55,8 +55,10 @@ type Purger struct {
 	rewriting         *semaphore.Weighted
 	looks, claimLooks looks
 	// clean has the revision that each pack's file is known to be purged to.
-	clean   sync.Map
-	members atomic.Pointer[expiredMembers]
+	clean sync.Map
+	// rewritten has a *rewrite for each pack whose slices the archive may not have synced, by the pack's sum.
+	rewritten sync.Map
+	members   atomic.Pointer[expiredMembers]
 
 	// Only Purge's goroutine uses the plain fields below.
 	blanked uint64
@@ -90,6 +92,7 @@ func (p *Purger) Purged() uint64 { return p.doneRev.Load() }
 // Replaced notes that a pack's file has come from elsewhere.
 func (p *Purger) Replaced(info *pack.Info) {
 	p.clean.Delete(info.Sum)
+	p.snapshots.kept.Delete(info.Sum)
 	p.done.Store(nil)
 }
 
@@ -313,7 +316,7 @@ func (p *pass) record() error {
 	return errors.Join(err, p.packs.Sync())
 }
 
-// Archive moves a pack from the disk to the archive, and returns it. It returns nil if there is none.
+// Archive puts a pack in the archive, and returns it. It returns nil if there is none.
 func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
 	info, err := p.snapshots.Unarchived()
 	if info == nil {
@@ -332,7 +335,10 @@ func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
 		// The file is damaged, or the search index or a restart holds up the purge of a peer's copy. That copy will do, and a pass purges it.
 		switch unusable := j.packs.CheckSuccessor(ctx, info); {
 		case unusable == nil:
-			return j.giveUpFile(info)
+			if badFile {
+				defer p.FileDamaged(info)
+			}
+			return j.noteArchived(info)
 		case badFile:
 			return err
 		default:

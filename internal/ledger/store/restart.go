@@ -52,6 +52,6 @@ func (j job) archiveIfNew(ctx context.Context, info *pack.Info) error {
 		return cmp.Or(err, ErrRestarted)
 	}
 	j.onlyAdds = true
-	j.packs.Archive = fenced{j.opts.Archive, j.fence}
+	j.packs.Archive = j.fencedArchive()
 	return j.archive(ctx, info)
 }

@@ -31,6 +31,8 @@ type Snapshots struct {
 	adopted atomic.Uint64
 	// waiting has the time since which each pack has been waiting for the archive.
 	waiting sync.Map
+	// kept has a *keptFile for each pack whose file stays after its upload, by the pack's sum.
+	kept sync.Map
 }
 
 func (s *Snapshots) latest() *Snapshot { return s.current.Load() }
@@ -72,7 +74,7 @@ func (s *Snapshots) whole() (*Snapshot, error) {
 	return snap, err
 }
 
-// Unarchived returns the oldest pack that has yet to be archived, or else one whose file is back on disk, or nil.
+// Unarchived returns the oldest pack that has yet to be archived, or else one whose file is on disk and not known to be uploaded, or nil.
 func (s *Snapshots) Unarchived() (*pack.Info, error) {
 	snap := s.latest()
 	if snap.Archived < len(snap.Packs) {
@@ -84,7 +86,7 @@ func (s *Snapshots) Unarchived() (*pack.Info, error) {
 	}
 	slices.Sort(names)
 	for i := range snap.Packs {
-		if _, onDisk := slices.BinarySearch(names, snap.Packs[i].Name()); onDisk {
+		if _, onDisk := slices.BinarySearch(names, snap.Packs[i].Name()); onDisk && !s.keeps(&snap.Packs[i]) {
 			return &snap.Packs[i], nil
 		}
 	}
@@ -103,7 +105,7 @@ func (s *Snapshots) ArchiveWait() time.Duration {
 	return 0
 }
 
-// archived deletes the file of a pack that has been uploaded.
+// archived notes that a pack has been uploaded. Its file stays until the archive has had time to sync.
 func (s *Snapshots) archived(info *pack.Info) error {
 	snap, err := s.whole()
 	if err != nil {
@@ -119,7 +121,12 @@ func (s *Snapshots) archived(info *pack.Info) error {
 		}
 	}
 	s.waiting.Delete(info.Sum)
-	return errors.Join(s.opts.FS.RemoveAll(s.packs.Path(info)), disklog.SyncDir(s.opts.FS, s.packs.Dir))
+	wait := pack.SyncsWithin(s.opts.Archive)
+	if wait == 0 {
+		return s.deleteFile(info)
+	}
+	s.kept.LoadOrStore(info.Sum, &keptFile{info: *info, until: time.Now().Add(wait)})
+	return nil
 }
 
 func (s *Snapshots) forgetArchivePurged() error {

@@ -246,7 +246,8 @@ func (s *Store) DiskBytes() uint64 {
 	for _, info := range snap.Packs[snap.Archived:] {
 		bytes += info.Bytes
 	}
-	return bytes
+	_, kept := s.Snapshots.oldestKept()
+	return bytes + kept
 }
 
 // Close releases the folder. It need not be called for the data to be safe.

@@ -34,6 +34,7 @@ const (
 	noteChore        = "note the erasures"
 	claimChore       = "use the archive"
 	archiveChore     = "archive"
+	recheckChore     = "check an upload"
 	purgeChore       = "purge"
 	indexChore       = "index"
 	listChore        = "keep the list of erasures in the archive"
@@ -73,7 +74,7 @@ func (cs *chores) ofArchive() (failures []string) {
 	if failure := cs.failure(claimChore); failure != "" { // The others follow from it.
 		return []string{failure}
 	}
-	for _, name := range []string{archiveChore, purgeChore, indexChore, listChore, shipChore, compactChore, lastListingChore} {
+	for _, name := range []string{archiveChore, recheckChore, purgeChore, indexChore, listChore, shipChore, compactChore, lastListingChore} {
 		if failure := cs.failure(name); failure != "" {
 			failures = append(failures, failure)
 		}

@@ -27,6 +27,15 @@ type Ledger struct {
 	Propose func(entry.Kind, []byte) (store.Outcome, error)
 	// CheckSpace fails while the disk is full.
 	CheckSpace func() error
+	Space      func() Space
+}
+
+// Space is a disk's free space, in bytes.
+type Space struct {
+	// Room is what can be written before the disk counts as full.
+	Room uint64
+	// WithReserve is what can be written before the replica's own small writes are in danger.
+	WithReserve uint64
 }
 
 // Peers is what some jobs ask of the other replicas. A name is empty if no such replica is heard.

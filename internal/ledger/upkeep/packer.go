@@ -92,10 +92,15 @@ func (p *Packer) packOne() (packed bool, err error) {
 	p.changing.Lock()
 	defer p.changing.Unlock()
 	kept := p.firstKept()
-	if err := p.store.Tidy(p.ctx); err != nil || p.full() || time.Since(p.peers.ServedAt()) < ServingPause {
+	if err := p.store.Tidy(p.ctx); err != nil || time.Since(p.peers.ServedAt()) < ServingPause {
 		return false, err
 	}
 	if p.peak.during(time.Now(), p.store.Applied().Verdicts) && p.overdue() < 0 {
+		return false, nil
+	}
+	// Packing is what gives a full disk room again, so it may use the reserve.
+	mostBytes := p.ledger.Space().WithReserve
+	if mostBytes == 0 {
 		return false, nil
 	}
 	upTo, err := p.log.Packable()
@@ -111,7 +116,7 @@ func (p *Packer) packOne() (packed bool, err error) {
 	}
 	upTo = min(upTo, kept)
 	p.busy.Store(1)
-	packed, err = p.store.Pack(pack.WithEffort(p.ctx, p.effort), upTo)
+	packed, err = p.store.PackWithin(pack.WithEffort(p.ctx, p.effort), upTo, mostBytes)
 	if damaged, ok := errors.AsType[store.DamagedError](err); ok {
 		return false, p.getPast(damaged, upTo)
 	}

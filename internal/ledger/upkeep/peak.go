@@ -6,21 +6,25 @@ import (
 )
 
 // Every replica packs at the same entry, and the disks' and the collector's work then delays
-// saves. So packing waits for a peak to pass, unless the log reaches peakWindows times its window.
+// saves. So packing waits for a peak to pass, unless the log reaches peakWindows times its window, or the disk has room for under roomPacks more.
 const (
 	peakRate    = 3000 // verdicts a second
 	peakLinger  = 10 * time.Second
 	peakWindows = 8
-	leastCores  = 0.2
-	mostCores   = 4
+	// roomPacks lets packing reach mostCores while about half of that room is left.
+	roomPacks  = 8
+	leastCores = 0.2
+	mostCores  = 4
 )
 
 // overdue is how many packs' worth the log is beyond the size at which packing stops waiting for a peak to pass.
 func (p *Packer) overdue() float64 {
+	due := p.store.Backlog(1) - 1
 	if p.cfg.PackAtPeak {
-		return p.store.Backlog(1) - 1
+		return due
 	}
-	return p.store.Backlog(peakWindows) - 1
+	roomLacked := roomPacks - float64(p.ledger.Space().Room)/float64(p.store.PackBytes())
+	return max(p.store.Backlog(peakWindows)-1, min(roomLacked, due))
 }
 
 // effort is the cores that packing may take. Saves notice it least when it is spread out, so it does little more than keep up.

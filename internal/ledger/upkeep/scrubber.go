@@ -72,6 +72,9 @@ func (s *Scrubber) NoteLoss(err error) {
 	if !ok || failure.Archived && !pack.Lost(err) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return
 	}
+	if !failure.Archived {
+		s.purger.FileDamaged(failure.Info)
+	}
 	if _, known := s.lost.Swap(failure.Info.Name(), failure.Info); !known {
 		s.cfg.Log.Error("a pack is lost; asking the other replicas for a copy", "error", err)
 	}

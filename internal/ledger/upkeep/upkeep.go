@@ -107,6 +107,7 @@ func (s *Service) Start(running *sync.WaitGroup) {
 	}
 	running.Go(s.fencer.run)
 	running.Go(s.uploader.run)
+	running.Go(s.uploader.runRechecks)
 	running.Go(s.indexer.run)
 	running.Go(s.lastLister.run)
 	running.Go(s.Backup.run)

@@ -42,6 +42,28 @@ func (u *uploader) archiveAll() error {
 	}
 }
 
+// runRechecks looks again at what the archive has had time to sync.
+func (u *uploader) runRechecks() {
+	u.chores.repeat(recheckChore, func() error {
+		ofRewrites := u.purger.RecheckRewrites(u.ctx)
+		u.scrubber.NoteLoss(ofRewrites)
+		return errors.Join(u.releaseAll(), ofRewrites)
+	})
+}
+
+// releaseAll deletes the files that the archive has had for long enough, or for which there is no room.
+func (u *uploader) releaseAll() error {
+	for {
+		info, err := u.purger.Release(u.ctx, u.ledger.Space().Room)
+		if info == nil || err != nil {
+			return err
+		}
+		if !u.store.Packs().Has(info) {
+			u.scrubber.lost.Delete(info.Name())
+		}
+	}
+}
+
 // turn is this replica's place among those that send packs. The leader's last heir is first, since it has the least to pass on.
 // The leader is last.
 func (u *uploader) turn() int {

@@ -29,6 +29,8 @@ type Archive struct {
 	LockedFor time.Duration
 	// Deaf reports that it has deleted an earlier version, and keeps it.
 	Deaf atomic.Bool
+	// SyncsAfter is the bound that it states for making a put durable.
+	SyncsAfter time.Duration
 
 	replacing sync.Mutex
 	earlier   sync.Map // of *version
@@ -54,6 +56,9 @@ func (v *version) Delete(context.Context) error {
 	v.archive.earlier.Delete(v)
 	return nil
 }
+
+// SyncsWithin is for pack.SyncsWithin.
+func (a *Archive) SyncsWithin() time.Duration { return a.SyncsAfter }
 
 func (a *Archive) keep(name string, old any) {
 	if content, found := old.([]byte); found && a.Versioned {
