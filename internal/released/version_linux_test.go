@@ -73,6 +73,22 @@ func TestARecoveryDuringAnUpgradeKeepsTheClustersVersion(t *testing.T) {
 	})
 }
 
+func TestARecoveryUnderANewAuthorityDoesNotEndAnUpgrade(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		if c.release != "0.8.0" {
+			return
+		}
+		require.NoError(c.t, os.Rename(c.path("cluster"), c.path("old")))
+		for flag, want := range map[string]version.Cluster{"--upgraded=false": version.V4, "--upgraded": version.Newest} {
+			made := c.path("made" + flag)
+			c.must("recover", c.path("backup"), made, "--credentials", c.path("old/nodes/c1"), "--data", made+"-data", "--accept-loss", flag)
+			id, _, err := credentials.Load(filepath.Join(made, "nodes", "c1"))
+			require.NoError(c.t, err)
+			require.Equal(c.t, want, id.Version.Active(), flag)
+		}
+	})
+}
+
 func TestNoRecoveryUndoesAFinishThatIsListed(t *testing.T) {
 	forEachRelease(t, func(c *cluster) {
 		if c.release != "0.6.0" {

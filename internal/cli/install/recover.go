@@ -36,8 +36,8 @@ type Recovery struct {
 	// KeepAuthority leaves the backup's verifiers as they are, so that none of them, and no agent or client, is touched. It is off by
 	// default because only the operator knows that nothing was stolen, and that this is no rehearsal: see journal/continuous-backup.md.
 	KeepAuthority bool
-	// KeepVersion goes with KeepAuthority, and leaves the cluster at the backup's version, since its verifiers may still run an
-	// earlier release. The old cluster must not have finished an upgrade since the backup.
+	// KeepVersion leaves the cluster at the backup's version, since its verifiers may still run an earlier release. Under a new
+	// authority that is the default. With KeepAuthority, the old cluster must not have finished an upgrade since the backup.
 	KeepVersion bool
 	// Upgraded says that every verifier runs this release. With KeepAuthority, a backup of an earlier version needs one of the two.
 	Upgraded bool
@@ -84,8 +84,12 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 	}
 	var err error
 	to := backup.Target{FS: vfs.Default, Dir: r.Data, Archive: r.Archive, Version: version.Newest, Removals: r.Removals, BeforeRemovals: CountWatched, Use: use}
-	if r.KeepAuthority && (r.KeepVersion || !r.Upgraded) {
+	switch {
+	case r.Upgraded && !r.KeepVersion:
+	case r.KeepAuthority:
 		to.Version = 0
+	default: // The verifiers get new credentials, but may still run the last release.
+		to.Version = version.Floor
 	}
 	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, to, r.Progress)
 	return made, err

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -99,7 +100,8 @@ func (f *fetcher) fetch(ctx context.Context, archive pack.Archive, trust shippin
 
 // copy fills the empty folder from the reader's base.
 func (f *fetcher) copy(ctx context.Context, reader *shipping.Reader) error {
-	*f = fetcher{fs: f.fs, dir: f.dir, progress: f.progress, manifest: manifest{Version: manifestVersion, Source: FromArchive}}
+	*f = fetcher{fs: f.fs, dir: f.dir, progress: f.progress, manifest: manifest{Source: FromArchive}}
+	f.manifest.require(version.V1)
 	snap, err := reader.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -111,6 +113,7 @@ func (f *fetcher) copy(ctx context.Context, reader *shipping.Reader) error {
 		if err := snap.Write(f.fs, f.dir); err != nil {
 			return err
 		}
+		f.manifest.require(snap.Version)
 		last = snap.Last()
 		f.history = last.History()
 		f.Entries, f.AsOf = snap.Index, time.UnixMilli(snap.TimeMs).UTC()
@@ -143,6 +146,7 @@ func (f *fetcher) add(frames []byte, end uint64) error {
 		f.history = entry.HistoryOf(e.GetTerm())
 		if command, err := entry.DecodeCommand(e.GetData()); err == nil && e.GetType() == raftpb.EntryNormal {
 			f.AsOf = time.UnixMilli(command.TimeMs).UTC()
+			f.manifest.require(entry.RaiseIn(e.GetData()).To)
 		}
 	}
 	f.progress(f.Entries, end)

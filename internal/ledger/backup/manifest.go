@@ -49,6 +49,11 @@ type manifest struct {
 
 func (m *manifest) last() disklog.Place { return disklog.Place{Segment: m.Segment, Offset: m.Offset} }
 
+// require makes programs that do not support a cluster version refuse the backup.
+func (m *manifest) require(v version.Cluster) {
+	m.Version = max(m.Version, int(v)+manifestVersionOffset)
+}
+
 // readBackup returns a backup's manifest and snapshot.
 func readBackup(fs vfs.FS, dir string) (manifest, *store.Snapshot, error) {
 	m, err := readManifest(fs, dir)

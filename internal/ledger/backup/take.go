@@ -271,7 +271,7 @@ func (t *taker) open() error {
 
 // writeManifest also makes programs that do not support the ledger's cluster version refuse the backup.
 func (t *taker) writeManifest() error {
-	t.manifest.Version = max(t.manifest.Version, int(t.client.Version())+manifestVersionOffset)
+	t.manifest.require(t.client.Version())
 	return t.manifest.write(t.fs, t.dir)
 }
 
