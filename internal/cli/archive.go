@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
@@ -117,22 +118,21 @@ func (a *app) strayPacksCommand() *cobra.Command {
 		Long: `List the archive's packs that no replica names, such as those that a restore or a force lost. Erasures and
 expiries apply to them too. They may be the only copy of lost verdicts, or be needed by an earlier backup.
 Every replica must be up. The exit code is 3 if any is left, and 4 if --delete must wait until the
-replicas have packed all that the ledger recovered.`,
+replicas have packed all that the ledger had when it last took the archive over.`,
 		Example: "  regioncheck replica stray-packs --credentials /var/lib/regioncheck-ledger --archive https://s3.example.com/verdicts",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), store.WholePackTimeout)
 		defer cancel()
 		bucket, held, leader, err := archiveAndClaim(ctx, address, replicas)
-		history := leader.History
 		if err != nil {
 			return err
-		} else if held.Turn == 0 || held.History != history {
+		} else if held.Turn == 0 || held.History != leader.History {
 			return errors.New("the archive does not belong to this ledger: see 'regioncheck replica take-archive'")
 		}
 		var strays []pack.Info
 		if remove {
-			strays, err = backup.DeleteStrays(ctx, replicas, bucket, history)
+			strays, err = backup.DeleteStrays(ctx, replicas, bucket, leader)
 		} else {
 			strays, err = backup.Strays(ctx, replicas, bucket)
 		}
@@ -217,6 +217,7 @@ type statusSource interface {
 
 // presentLeader waits for a leader that has applied the log up to the present. The lead can pass to a replica
 // that is still applying older entries, and that one would name the history from before a force or a restore.
+// It also waits until the leader names its epoch, unless that runs a release which never does.
 func presentLeader(ctx context.Context, replicas statusSource) (ledger.Member, error) {
 	present, err := replicas.Applied(ctx)
 	for ; err == nil; err = sleep.For(ctx, askEvery) {
@@ -225,7 +226,7 @@ func presentLeader(ctx context.Context, replicas statusSource) (ledger.Member, e
 		if err != nil || leader < 0 {
 			return ledger.Member{}, errors.Join(errors.New("the ledger has no leader"), err)
 		}
-		if m := status.Members[leader]; m.Applied >= present {
+		if m := status.Members[leader]; m.Applied >= present && (m.Epoch != 0 || m.Supports < version.V5) {
 			return m, nil
 		}
 	}

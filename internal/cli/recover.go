@@ -94,7 +94,7 @@ it needs --accept-loss, and otherwise exits with 3.`,
 	flags.StringVar(&r.Data, "data", "", "the first replica's data folder, which must be empty")
 	flags.BoolVar(&r.KeepAuthority, "keep-authority", false, "leave verifiers, agents and clients as they are; never after a theft, or in a rehearsal")
 	flags.BoolVar(&r.KeepVersion, "mid-upgrade", false, "with --keep-authority and a backup folder: an upgrade is not finished, so keep the backup's cluster version, or use 3 if that is earlier")
-	flags.BoolVar(&r.Upgraded, "upgraded", false, "with --keep-authority and a backup folder from before an upgrade: that was finished, so verifiers of the earlier release may be shut out")
+	flags.BoolVar(&r.Upgraded, "upgraded", false, "with a backup folder from before an upgrade: that was finished, so verifiers of the earlier release may be shut out")
 	command.MarkFlagsMutuallyExclusive("mid-upgrade", "upgraded")
 	r.losses.addAuthority(command)
 	r.losses.add(command)
@@ -191,7 +191,7 @@ func (r *recovering) takeArchive(ctx context.Context, made *install.Recovered) e
 	}
 	ctx, cancel := context.WithTimeout(ctx, takeArchivePatience)
 	defer cancel()
-	return backup.Claim(ctx, r.Archive, r.Removals.Founding, made.History, 0)
+	return backup.Claim(ctx, r.Archive, r.Removals.Founding, ledger.Member{History: made.History})
 }
 
 func coordinatorsOpener(dir string) (func(*keyring.Encrypted) (*keyring.Keys, error), error) {

@@ -86,7 +86,7 @@ func testARestoredLedgerPurgesTheArchiveOnlyOnceItHasTakenItOver(t *testing.T) {
 	require.NoError(t, err)
 	awaitPurge(t, cluster)
 	require.NotEmpty(t, storedIn(t, cluster, archive).Holding([]byte(forgotten)), "the lost history's packs have it")
-	strays, err := backup.DeleteStrays(t.Context(), cluster.NewClient(identity.Ledger), archive, m.History)
+	strays, err := backup.DeleteStrays(t.Context(), cluster.NewClient(identity.Ledger), archive, m)
 	require.NoError(t, err)
 	for i := range strays {
 		require.NotContains(t, kept, strays[i])
@@ -113,18 +113,18 @@ func testNoStrayIsDeletedThatARestoredLedgerMayMakeAgain(t *testing.T) {
 	require.NoError(t, err)
 	n.Start()
 	cluster.AwaitReady()
-	history := awaitArchiveProblem(t, cluster, "take-archive").History
-	_, err = pack.Claim{Turn: 2, History: history}.Make(t.Context(), archive)
+	leader := awaitArchiveProblem(t, cluster, "take-archive")
+	_, err = pack.Claim{Turn: 2, History: leader.History}.Make(t.Context(), archive)
 	require.NoError(t, err)
 
 	client := cluster.NewClient(identity.Ledger)
 	strays, err := backup.Strays(t.Context(), client, archive)
 	require.NoError(t, err)
-	_, err = backup.DeleteStrays(t.Context(), client, archive, history)
+	_, err = backup.DeleteStrays(t.Context(), client, archive, leader)
 	require.ErrorIs(t, err, backup.ErrNotYetPacked)
 
 	outgrow(t, cluster)
-	deleted, err := backup.DeleteStrays(t.Context(), client, archive, history)
+	deleted, err := backup.DeleteStrays(t.Context(), client, archive, leader)
 	require.NoError(t, err)
 	require.NotEmpty(t, deleted)
 	require.Less(t, len(deleted), len(strays), "the ledger has made some of them again")

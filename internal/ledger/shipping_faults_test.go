@@ -12,6 +12,7 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -58,7 +59,7 @@ func TestALedgerThatIsShutOutOfItsArchiveDoesNotSayThatAnErasureIsThere(t *testi
 		"replaced by a recovery": func(s shipper) {
 			holder, err := pack.ReadHolder(s.t.Context(), s.archive)
 			require.NoError(s.t, err)
-			require.NoError(s.t, backup.Claim(s.t.Context(), s.archive, holder.Founding, 2e12, 0))
+			require.NoError(s.t, backup.Claim(s.t.Context(), s.archive, holder.Founding, ledger.Member{History: 2e12}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -153,11 +153,11 @@ func TakeArchive(ctx context.Context, client *ledger.Client, leader ledger.Membe
 	if err != nil {
 		return err
 	}
-	return Claim(ctx, archive, founding, leader.History, leader.Purged)
+	return Claim(ctx, archive, founding, leader)
 }
 
-// Claim is TakeArchive for a history that is known to be of the archive's ledger, and has purged up to a revision.
-func Claim(ctx context.Context, archive pack.Archive, founding uint64, history entry.History, purged uint64) error {
+// Claim is TakeArchive for a leader that is known to be of the archive's ledger. For a ledger that has never run, it needs only a History.
+func Claim(ctx context.Context, archive pack.Archive, founding uint64, leader ledger.Member) error {
 	held, err := pack.ReadClaim(ctx, archive)
 	if err != nil {
 		return err
@@ -170,12 +170,32 @@ func Claim(ctx context.Context, archive pack.Archive, founding uint64, history e
 	if err != nil {
 		return err
 	}
-	wanted := pack.Claim{Turn: max(held.Turn, shipped, 1) + 1, History: history}
-	if held.History == history { // It goes on keeping out any replica that lacks a removal.
-		wanted.Rev = min(held.Rev, purged)
+	earlier, err := pack.ReadTakers(ctx, archive)
+	if err != nil {
+		return err
 	}
-	if held, err = wanted.Make(ctx, archive); err == nil && (held.Turn != wanted.Turn || held.History != wanted.History) {
+	wanted := pack.Claim{Turn: max(held.Turn, shipped, 1) + 1, History: leader.History}
+	for _, t := range earlier { // A command that was cut short may have left one with no claim.
+		wanted.Turn = max(wanted.Turn, t.Turn+1)
+	}
+	if held.History == leader.History { // It goes on keeping out any replica that lacks a removal.
+		wanted.Rev = min(held.Rev, leader.Purged)
+	}
+	if leader.Epoch != 0 {
+		if err := (pack.Taker{Turn: wanted.Turn, Epoch: leader.Epoch, Mark: leader.Mark}).Put(ctx, archive); err != nil {
+			return err
+		}
+	}
+	before := held.Turn
+	if held, err = wanted.Make(ctx, archive); err != nil {
+		return err
+	} else if held.Turn != wanted.Turn || held.History != wanted.History {
 		return errors.New("another ledger has taken the archive meanwhile")
 	}
-	return err
+	for _, t := range earlier {
+		if t.Turn < before { // A replica may have just read the last claim, and must still find its taker.
+			_ = t.Delete(ctx, archive) // One that is left has no force.
+		}
+	}
+	return nil
 }

@@ -97,7 +97,12 @@ type Head struct {
 	ExpiredChain [32]byte
 	// Floor is above every number that was given before the last restore or force, and below every one since.
 	Floor uint64
+	// GivenUp does the same for the last log that the ledger gave up while it kept its history, as after a rollback. It is 0 if there was none.
+	GivenUp uint64
 }
+
+// Lost is above the number of every verdict that the ledger may have lost, and below that of every verdict to come.
+func (h Head) Lost() uint64 { return max(h.Floor, h.GivenUp) }
 
 // History returns the history that it was read in. Any founding counts as 1.
 func (h Head) History() History { return max(History(h.Floor/1000), 1) }
@@ -237,6 +242,9 @@ type Member struct {
 	BackupUnfinished bool `json:"backup_unfinished,omitzero"`
 	// BackupTurn is the turn of the archive's claim under which it is writing a backup, or 0.
 	BackupTurn uint64 `json:"backup_turn,omitzero"`
+	// Epoch and Mark tell a leader's log from a clone's. It gives them once its clock counts in that epoch. 0.8.0 gives neither.
+	Epoch uint64 `json:"epoch,string,omitzero"`
+	Mark  Mark   `json:"mark,omitzero"`
 	// ArchiveProblem says why its archive does not work. It saves verdicts all the same.
 	ArchiveProblem string `json:"archive_problem,omitzero"`
 	// Lag is how many log entries it is behind the most advanced replica.

@@ -71,6 +71,9 @@ func (e *engine) head(_ *call, tenant []byte) ([]byte, error) {
 		return nil, err
 	}
 	h, err := e.store.Head(string(tenant))
+	if err == nil {
+		h.GivenUp, err = e.store.GivenUp()
+	}
 	return rpc.EncodeHead(h), e.failed(err)
 }
 

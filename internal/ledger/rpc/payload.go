@@ -166,7 +166,11 @@ func DecodeResults(payload []byte, count int) ([]entry.Result, error) {
 // EncodeHead returns the reply to KindHead.
 func EncodeHead(h entry.Head) []byte {
 	b := appendPlacing(nil, &entry.Saved{Seq: h.Seq, TimeMs: h.TimeMs, Chain: h.Chain})
-	return append(codec.AppendUvarints(b, h.Expired, h.Floor), h.ExpiredChain[:]...)
+	b = append(codec.AppendUvarints(b, h.Expired, h.Floor), h.ExpiredChain[:]...)
+	if h.GivenUp != 0 {
+		b = codec.AppendUvarints(b, h.GivenUp)
+	}
+	return b
 }
 
 // DecodeHead reads what EncodeHead wrote.
@@ -176,6 +180,9 @@ func DecodeHead(payload []byte) (entry.Head, error) {
 	readPlacing(&r, &s)
 	h := entry.Head{Seq: s.Seq, TimeMs: s.TimeMs, Chain: s.Chain, Expired: r.Uvarint(), Floor: r.Uvarint()}
 	r.Fill(h.ExpiredChain[:])
+	if r.Len() > 0 {
+		h.GivenUp = r.Uvarint()
+	}
 	return h, r.Close()
 }
 

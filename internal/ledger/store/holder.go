@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
 
@@ -37,15 +38,39 @@ func (f *Fence) checkHolder(ctx context.Context, claim pack.Claim, used bool) (p
 		return holder, pack.ErrForeign
 	}
 	if holder.Turn != claim.Turn || holder.Mark().History() != claim.History {
+		return f.checkTaker(ctx, claim.Turn, holder.Founding)
+	}
+	return holder, f.checkMark(holder.Mark())
+}
+
+// checkTaker is checkHolder for a turn that has no holder yet. Only the epoch that was given the turn finds the archive unheld.
+// To any other the taker is a holder like another, so a clone is refused, and a restart is one.
+func (f *Fence) checkTaker(ctx context.Context, turn, founding uint64) (pack.Holder, error) {
+	if turn <= 1 {
 		return pack.Holder{}, nil
-	} else if holder.Index > f.ledger.Applied().Index {
-		return holder, ErrAhead
 	}
-	honoured, err := f.ledger.Honours(holder.Mark())
+	taker, err := pack.TakerOf(ctx, f.opts.Archive, turn)
+	if err != nil || taker.Turn == 0 { // A recovery names none, since its history is new.
+		return pack.Holder{}, err
+	}
+	mark := taker.Mark
+	err = f.checkMark(mark)
+	if err == nil && taker.Epoch == f.ledger.Applied().Epoch {
+		return pack.Holder{}, nil
+	}
+	return pack.Holder{Founding: founding, Turn: turn, Epoch: taker.Epoch, Term: mark.Term, Index: mark.Index, TimeMs: mark.TimeMs}, err
+}
+
+// checkMark returns nil if this replica has applied a command that the archive names.
+func (f *Fence) checkMark(mark entry.Mark) error {
+	if mark.Index > f.ledger.Applied().Index {
+		return ErrAhead
+	}
+	honoured, err := f.ledger.Honours(mark)
 	if err == nil && !honoured {
-		err = ErrParted
+		return ErrParted
 	}
-	return holder, err
+	return err
 }
 
 // checkUnheld is for an archive that has no holder. One that has been used is from a release that wrote none, and whose

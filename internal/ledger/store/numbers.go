@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/chain"
 )
@@ -36,4 +37,23 @@ func (s *Store) renumber(next *Applied) error {
 	}
 	next.jumpDue = false
 	return nil
+}
+
+var givenUpInHeads = version.Since(version.V5, "erasures that reach what a rollback lost of a tenant with no verdict since")
+
+// GivenUp returns the field of that name in an entry.Head.
+//
+// The catalog's revisions jumped to the time at which the log was given up, which is above all of its numbers. So is the place to
+// which this log's numbers have jumped, or will. It returns the lower of the two, so that no verdict to come is at or below it.
+func (s *Store) GivenUp() (uint64, error) {
+	row, err := s.Row(entry.GivenUpKey)
+	applied := s.Applied()
+	if err != nil || !givenUpInHeads.On(applied.Version) {
+		return 0, err
+	}
+	jump := applied.numberedFrom
+	if applied.jumpDue {
+		jump = max(jump, entry.FloorAt(applied.TimeMs))
+	}
+	return min(row.Rev, jump), nil
 }

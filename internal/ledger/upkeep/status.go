@@ -19,6 +19,9 @@ func (s *Service) Report(m *entry.Member) {
 	m.BackupTurn = s.Backup.turn()
 	m.Purged, m.PartlyPurged, m.Purging = s.Purges.Progress(m.Leads)
 	m.UnlistedFrom, m.PartlyListed = s.lastLister.unlistedFrom()
+	if epoch := s.store.Applied().Epoch; m.Leads && epoch == s.clock.Read().Epoch {
+		m.Epoch, m.Mark = epoch, s.store.Mark()
+	}
 }
 
 // Unable returns which of a leader's jobs in this package the replica could not do. It never waits.

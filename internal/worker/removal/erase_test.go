@@ -275,6 +275,29 @@ func TestAnErasureCoversTheVerdictsThatARestoreLost(t *testing.T) {
 	}
 }
 
+// rolledBack is a ledger that has given up a log, and has saved nothing of the tenant since.
+type rolledBack struct {
+	Ledger
+	givenUp uint64
+}
+
+func (r rolledBack) Head(ctx context.Context, tenant string) (ledger.Head, error) {
+	head, err := r.Ledger.Head(ctx, tenant)
+	head.GivenUp = r.givenUp
+	return head, err
+}
+
+func TestAnErasureCoversTheVerdictsThatARollbackLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.save(t, "alice")
+	givenUp := uint64(time.Now().UnixMicro())
+	r.service.Ledger = rolledBack{r, givenUp}
+	erasure, err := r.service.cover(t.Context(), "north", "alice", 0, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, givenUp, erasure.UpTo)
+}
+
 func TestAnErasureUnderALeastAgeCoversTheExpiredVerdictsThatAreOldEnough(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -63,7 +63,7 @@ func (s *Service) forget(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 		return err
 	case watched:
 		erasedServers.List(tx, *erasure, "erased a watched server of %s, in the erasure %s", erasure.Tenant, erasure.ID)
-	case head.Floor > 0 && erasure.UpTo >= head.Floor: // A later restore may bring back a server that an earlier one lost.
+	case head.Lost() > 0 && erasure.UpTo >= head.Lost(): // A later restore may bring back a server that an earlier one lost.
 		erasedServers.List(tx, *erasure, "erased any watched server that %s had of the subject, in the erasure %s", erasure.Tenant, erasure.ID)
 	}
 	return s.Forget(ctx, tx, erasure.Tenant, subject)
