@@ -97,6 +97,31 @@ func TestAPurgeEndsWithItsOwnLocksThoughLaterObjectsAreLocked(t *testing.T) {
 	})
 }
 
+func TestALockHoldsUpNoPurgeForLongerBecauseTheLeadMoves(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		const lock = time.Minute
+		s := startShippingTo(t, 3, &packtest.Archive{Versioned: true, LockedFor: lock})
+		purgedUnderANewLeader := func() bool {
+			outgrow(t, s.Cluster)
+			s.restartLeader()
+			s.AwaitReady()
+			time.Sleep(lock / 2)
+			status, err := s.Client().Status(patient(t))
+			require.NoError(t, err)
+			return !slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Purging > 0 })
+		}
+		s.save(forgotten)
+		time.Sleep(mostLost)
+		remove(t, s.Client(), forgotten)
+		require.False(t, purgedUnderANewLeader(), "the data is locked")
+		for began := time.Now(); !purgedUnderANewLeader(); {
+			require.Less(t, time.Since(began), 3*lock)
+		}
+		require.Empty(t, s.decrypted().Holding([]byte(forgotten)))
+		require.True(t, purgedUnderANewLeader(), "it stays purged")
+	})
+}
+
 func TestARestoredLedgerDoesNotSayThatAnErasureIsInAnArchiveThatItHasNotTaken(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		s := startShipping(t, 1)

@@ -89,9 +89,12 @@ func (s *Segment) readDescription(ctx context.Context, a pack.Archive) error {
 // Retire takes the segment out of use for good.
 func (s *Segment) Retire(ctx context.Context, a pack.Archive) error { return s.mark(ctx, a, Retired) }
 
+// Tombstone is the one that Delete leaves.
+func (s *Segment) Tombstone() pack.Tombstone { return pack.TombstoneFor(s.shardPrefix()) }
+
 // Delete deletes every version of a retired segment's shards, and only then its markers. It leaves a tombstone.
 func (s *Segment) Delete(ctx context.Context, a pack.Archive) error {
-	if err := pack.TombstoneFor(s.shardPrefix()).Put(ctx, a); err != nil {
+	if err := s.Tombstone().Put(ctx, a); err != nil {
 		return err
 	}
 	if err := pack.DiscardAll(ctx, a, s.shardPrefix()); err != nil {

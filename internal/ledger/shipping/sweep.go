@@ -101,6 +101,9 @@ func (w *Writer) sweepOnce(ctx context.Context) (clean bool, _ error) {
 	slices.SortFunc(needless, func(a, b object) int {
 		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.term, b.term), cmp.Compare(a.last, b.last))
 	})
+	if err := w.noteRecordedBases(needless); err != nil {
+		return false, err
+	}
 	w.notePurged(needless)
 	w.lastSweep.Store(&sweepListing{began: began, left: needless})
 	return len(needless) == 0, w.discard(ctx, needless, setOf(current))
@@ -113,8 +116,14 @@ func (w *Writer) notePurged(left objects) {
 		if w.anyBefore(left, base.last) {
 			return
 		}
-		w.purgedBase.Store(base.last)
-		w.purged.Store(base.rev)
+		w.notePurgedTo(store.Base{Last: base.last, Rev: base.rev})
+	}
+}
+
+func (w *Writer) notePurgedTo(base store.Base) {
+	if base.Last >= w.purgedBase.Load() {
+		w.purgedBase.Store(base.Last)
+		w.purged.Store(base.Rev)
 	}
 }
 

@@ -33,8 +33,16 @@ type ArchiveRecord struct {
 	LastListedRev uint64 `json:"last_listed_rev,string,omitzero"`
 	// PartlyListed goes further, while locked packs hold some tenants' removals up.
 	PartlyListed entry.PartialPurge `json:"partly_listed,omitzero"`
+	// Bases are the first of the backup's bases after some removals, in order. They begin with the last removal that has left the backup.
+	Bases []Base `json:"bases,omitempty"`
 	// Watch is the last wait for the holder of an earlier epoch to stand still.
 	Watch HolderWatch `json:"watch,omitzero"`
+}
+
+// A Base says that the log after the entry Last has no data of the removals up to Rev.
+type Base struct {
+	Last uint64 `json:"last"`
+	Rev  uint64 `json:"rev,string"`
 }
 
 // NoEpoch is the ComparedIn of a ledger whose first comparison is due. The id of an epoch is odd.

@@ -9,21 +9,32 @@ import (
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/search"
 )
 
 // A late put cannot replace a purged pack or shard, since it is conditional. It can make one that has been deleted, or that
 // was not yet there when its purge looked. These methods take such data away. They are safe beside the purger's other work.
 
 // DeleteLateParts deletes the shards of every deleted segment and the slices of every deleted pack, and then the tombstones that are needed no longer.
-func (p *Purger) DeleteLateParts(ctx context.Context, needless []pack.Tombstone) error {
+// It passes over a segment that is still being deleted, and never had data of the removals up to rev.
+func (p *Purger) DeleteLateParts(ctx context.Context, rev uint64, needless []pack.Tombstone) error {
 	if _, err := p.Fence.CheckClaim(ctx); err != nil {
 		return err
 	}
 	archive := p.opts.Archive
 	tombstones, err := pack.Tombstones(ctx, archive)
+	if err != nil || len(tombstones) == 0 {
+		return err
+	}
+	view, err := p.search.look(ctx)
 	if err != nil {
 		return err
 	}
+	later := map[pack.Tombstone]bool{}
+	for _, s := range view.Segments[search.Retired] {
+		later[s.Tombstone()] = p.madeAfter(s, rev)
+	}
+	tombstones = slices.DeleteFunc(tombstones, func(t pack.Tombstone) bool { return later[t] })
 	return parallel.Try(packsAtOnce, tombstones, func(_ int, t *pack.Tombstone) error {
 		if err := t.DeleteParts(ctx, archive, p.keeps); err != nil || !slices.Contains(needless, *t) {
 			return err

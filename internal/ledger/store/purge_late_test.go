@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -32,7 +33,7 @@ func TestAShardThatLandsLateIsDeletedThoughTheReplicaRestarts(t *testing.T) {
 	for _, needless := range [][]pack.Tombstone{nil, tombstones} {
 		_, kept := l.archive.Objects.LoadOrStore(shards[0], late)
 		require.False(t, kept)
-		require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateParts(t.Context(), needless))
+		require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateParts(t.Context(), math.MaxUint64, needless))
 		left, err := l.archive.ListVersions(t.Context(), "shard-")
 		require.NoError(t, err)
 		require.NotContains(t, left, shards[0])
@@ -57,7 +58,7 @@ func (l *indexed) listLast() {
 	require.NoError(l.t, purger.Purge(l.t.Context()))
 	tombstones, err := pack.Tombstones(l.t.Context(), l.archive)
 	require.NoError(l.t, err)
-	require.NoError(l.t, purger.DeleteLateParts(l.t.Context(), tombstones))
+	require.NoError(l.t, purger.DeleteLateParts(l.t.Context(), purger.Purged(), tombstones))
 	_, err = purger.PurgeLatePacks(l.t.Context(), 0, purger.Purged())
 	require.NoError(l.t, err)
 }
@@ -120,7 +121,7 @@ func TestATombstoneCostsNoSliceOfAPackThatIsWantedAgain(t *testing.T) {
 			if !test.named {
 				l.Snapshots.publish(new(Snapshot))
 			}
-			require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateParts(t.Context(), nil))
+			require.NoError(t, l.NewPurger(new(sync.Mutex), in(founding)).DeleteLateParts(t.Context(), math.MaxUint64, nil))
 			require.Equal(t, slices, l.objects("slice-"))
 		})
 	}

@@ -110,7 +110,13 @@ func (b *Backup) shipDuring(term uint64) error {
 		}
 	}
 	if !early {
-		working.Go(func() { repeat(compactChore, shipEvery, writer.Compact) })
+		working.Go(func() {
+			repeat(compactChore, shipEvery, func(ctx context.Context) error {
+				err := writer.Compact(ctx)
+				_ = b.changeArchiveRecord(writer.RecordBase) // It is tried again, and only spares the next leader a wait.
+				return err
+			})
+		})
 	}
 	var due time.Time
 	var shipped uint64

@@ -214,7 +214,7 @@ func (l *lastLister) purgedByAll(ctx context.Context, rev uint64) (_ uint64, hea
 // listAgain takes step 3, for every tenant that no lock holds up.
 func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uint64) error {
 	if wait.rev <= listedRev {
-		if err := l.purger.DeleteLateParts(ctx, wait.tombstones); !errors.Is(err, pack.ErrKept) { // A lock is no failure until it holds up a purge.
+		if err := l.purger.DeleteLateParts(ctx, wait.rev, wait.tombstones); !errors.Is(err, pack.ErrKept) { // A lock is no failure until it holds up a purge.
 			return err
 		}
 		return nil
@@ -222,7 +222,7 @@ func (l *lastLister) listAgain(ctx context.Context, wait lateWait, listedRev uin
 	if writer := l.backup.writer.Load(); l.ships() && (writer == nil || !writer.SweptSince(wait.ends, wait.base)) {
 		return errBackupUnswept
 	}
-	if err := l.purger.DeleteLateParts(ctx, wait.tombstones); err != nil {
+	if err := l.purger.DeleteLateParts(ctx, wait.rev, wait.tombstones); err != nil {
 		return err
 	}
 	began, purged := time.Now(), l.purger.Purged()
