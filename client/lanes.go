@@ -85,6 +85,13 @@ func (all *streams) choose(base string) *stream {
 	return l.next()
 }
 
+// hasProven is for a URL that has had a call.
+func (all *streams) hasProven(base string) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.ContainsFunc(all.byURL[base].streams, func(s *stream) bool { return s.proven })
+}
+
 // start needs mu.
 func (all *streams) start(base string, l *lanes) *stream {
 	s := &stream{streams: all, lanes: l, base: base, wake: make(chan struct{}, 1), open: map[uint64]*call{}}

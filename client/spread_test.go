@@ -39,6 +39,7 @@ type cluster struct {
 	urls    []string
 	unready map[int]bool
 	frozen  bool // coordinator 0
+	resets  int  // A stream that is older than the latest ends at its next message.
 }
 
 func (c *cluster) change(f func()) {
@@ -70,10 +71,16 @@ func (c *cluster) coordinator(n int) http.HandlerFunc {
 		if r.URL.Path != calls.Path {
 			return
 		}
+		var resetsBefore, resets int
+		c.change(func() { resetsBefore = c.resets })
 		conn, err := websocket.Accept(w, r, nil)
 		for err == nil {
 			var message, answers []byte
 			_, message, err = conn.Read(r.Context())
+			if c.change(func() { resets = c.resets }); resets != resetsBefore {
+				_ = conn.CloseNow()
+				return
+			}
 			for line := range bytes.Lines(message) {
 				_, id, _, _ := calls.Parse(line)
 				c.change(func() {
@@ -212,5 +219,18 @@ func TestNoCallFailsWhenAllStreamsAreToOneCoordinatorThatFreezes(t *testing.T) {
 			time.Sleep(300 * time.Millisecond)
 		}
 		asks.Wait()
+	})
+}
+
+func TestNoCallFailsWhenANATResetsEachStreamAtItsNextUse(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *cluster) {
+		t.Helper()
+		service := c.client(c.serve(c.coordinator(0)))
+		c.urls = []string{"https://c0.test", "https://c1.test", "https://c2.test", "https://c3.test"}
+		for range 3 {
+			c.check(service, 35)
+			c.change(func() { c.resets++ })
+		}
+		c.check(service, 1)
 	})
 }

@@ -78,7 +78,19 @@ type call struct {
 }
 
 // call fills the answer, or returns the coordinator's problem, or errNoStream. After an error the answer must be left alone.
+//
+// What has reset one stream may have reset the others too, and the caller repeats a call only once. So a break is reported only when no
+// proven stream is left, and that repeat goes on a new connection. For silence there is endQuiet.
 func (all *streams) call(ctx context.Context, base, word string, body []byte, answer any) error {
+	for repeats := 0; ; repeats++ {
+		err := all.callOnce(ctx, base, word, body, answer)
+		if !errors.Is(err, errBroken) || errors.Is(err, context.DeadlineExceeded) || repeats == mostLanes || !all.hasProven(base) {
+			return err
+		}
+	}
+}
+
+func (all *streams) callOnce(ctx context.Context, base, word string, body []byte, answer any) error {
 	all.mu.Lock()
 	s := all.choose(base)
 	if s == nil {

@@ -60,6 +60,14 @@ export class Lanes {
     return stream;
   }
 
+  /**
+   * Says whether a call whose stream has broken goes to another. What has reset one may have reset the others too, and the client repeats a
+   * call only once. So a break is reported only when no proven stream is left, and that repeat goes on a new connection.
+   */
+  takesRepeat(repeats: number): boolean {
+    return repeats < mostLanes && this.#streams.some(({ proven, retired }) => proven && !retired);
+  }
+
   end(reason: Error): void {
     for (const stream of this.#streams) stream.end(reason);
   }

@@ -60,13 +60,17 @@ export class Transport {
   }
 
   /** Makes calls of one kind, and gives a promise of each one's answer. */
-  call(kind: CallKind, bodies: string[], signal: Cancellation): Promise<Result>[] {
+  call(kind: CallKind, bodies: string[], signal: Cancellation, repeats = 0): Promise<Result>[] {
     const plain = (body: string | undefined) => this.fetch(paths[kind], body, signal);
     // A body that is too long could end the stream. It comes alone.
     if (performance.now() < this.#plainUntil || Buffer.byteLength(bodies[0] ?? "") > maxBodyBytes) return bodies.map(plain);
     return this.lanes.choose(bodies.length).send(kind, bodies, signal).map((answer, i) =>
       answer.catch((error: unknown) => {
-        if (error instanceof BrokenConnectionError) this.#dropIdle();
+        if (error instanceof BrokenConnectionError) {
+          this.#dropIdle();
+          const [repeat] = !signal.aborted && this.lanes.takesRepeat(repeats) ? this.call(kind, bodies.slice(i, i + 1), signal, repeats + 1) : [];
+          if (repeat) return repeat;
+        }
         if (!(error instanceof NoStreamError)) throw error;
         this.#plainUntil = performance.now() + (error.status >= 500 ? plainBrieflyMs : plainForMs);
         return plain(bodies[i]);

@@ -125,6 +125,34 @@ test("streams behind one URL move to the coordinators that are ready", { timeout
   assert.equal(turn, 7, "one stream, and then three twice");
 });
 
+test("a break is reported only once no old stream is left, so its repeat gets a new connection", { timeout: 60_000 }, async (t) => {
+  const server = createServer();
+  let [opened, forgotten] = [0, 0];
+  t.mock.method(performance, "now", () => 0);
+  new WebSocketServer({ server }).on("connection", (socket) => {
+    const n = opened++;
+    socket.on("message", (message: Buffer) => {
+      if (n < forgotten) socket.terminate();
+      else socket.send(message.toString().replace(/^\S+ (\d+) .*$/gm, `ok $1 ${n}`));
+    });
+  });
+  const url = `http://${await listen(server)}`;
+  const lanes = new Lanes(() => new Stream(url, {}, 30_000), Infinity, () => undefined);
+  const transport = Object.assign(new Transport(url, "key", undefined, true), { lanes });
+  const running = setInterval(() => undefined, 1000); // No stream keeps a process alive.
+  t.after(() => {
+    clearInterval(running);
+    transport.abandon(new Error("the test is over"));
+  });
+  const ask = async () => (await Promise.all(transport.call("ask", ["{}"], new Cancellation())))[0]?.ok;
+  for (let i = 0; i < 40; i++) await ask();
+  transport.lanes.setWidth(4);
+  for (const used = new Set<unknown>([0]); used.size < 5; ) used.add(await ask());
+
+  forgotten = opened;
+  assert.equal(await ask().catch(ask), forgotten);
+});
+
 test("connections take the addresses of the preferred version in turn", () => {
   const [a, b, six] = [{ address: "192.0.2.1", family: 4 }, { address: "192.0.2.2", family: 4 }, { address: "2001:db8::1", family: 6 }];
   assert.deepEqual(inTurn([b, six, a], 0), [a, b, six]);

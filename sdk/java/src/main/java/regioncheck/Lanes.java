@@ -81,6 +81,14 @@ final class Lanes {
     return chosen;
   }
 
+  /**
+   * Says whether a call whose stream has broken goes to another. What has reset one may have reset the others too, and the client repeats a
+   * call only once. So a break is reported only when no proven stream is left, and that repeat goes on a new connection.
+   */
+  synchronized boolean takesRepeat(int repeats) {
+    return repeats < MOST_LANES && streams.stream().map(Stream::state).anyMatch(state -> state.proven() && !state.retired());
+  }
+
   /** The calls of a stream that has died of silence are repeated only once, and so must not go to another that is about to. */
   private void endQuietIfOneHasDied() {
     if (streams.size() > 1) {

@@ -3,6 +3,7 @@ package regioncheck;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,10 @@ final class Transport {
 
   /** Makes a call, and completes its answer. A caller that leaves completes it too. */
   void call(Kind kind, String body, CompletableFuture<Answer> answer) {
+    call(kind, body, answer, 0);
+  }
+
+  private void call(Kind kind, String body, CompletableFuture<Answer> answer, int repeats) {
     Runnable plainly = () -> requests.send(kind.path, body == null ? "" : authorization, body, () -> { }, answer);
     byte[] bytes = kind.word == null ? null : body.getBytes(StandardCharsets.UTF_8);
     Stream stream = bytes == null || bytes.length > MOST_STREAMED_BYTES ? null : lanes.choose(Pool.now());
@@ -71,12 +76,14 @@ final class Transport {
         plainly.run();
       } else if (failure == null) {
         answer.complete(given);
+      } else if (!(failure instanceof HttpTimeoutException) && lanes.takesRepeat(repeats)) {
+        call(kind, body, answer, repeats + 1);
       } else {
         answer.completeExceptionally(failure);
       }
     });
     if (!stream.send(kind.word, bytes, streamed)) {
-      call(kind, body, answer);
+      call(kind, body, answer, repeats);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -183,6 +184,30 @@ class StreamTest {
       used.add(call(lanes, 30_000));
     }
     assertTrue(Set.of("4", "5", "6").contains(call(lanes, 30_000)));
+  }
+
+  @Test
+  void noAskFailsWhenEachOldStreamBreaksAtItsNextUse() throws Exception {
+    AtomicInteger forgotten = new AtomicInteger();
+    String url = coordinator(tls, (stream, call) -> stream < forgotten.get() ? "broken\n" : ok(call, stream));
+    Transport transport = new Transport(url, "secret", tls, Map.of(), true);
+    Callable<String> ask = () -> {
+      CompletableFuture<Answer> answer = new CompletableFuture<>();
+      transport.call(Transport.Kind.ASK, "{}", answer);
+      return answer.get().read("").get("token").getAsString();
+    };
+    for (Set<String> used = new HashSet<>(); used.size() < 5;) {
+      for (int call = 0; call < 40; call++) {
+        used.add(ask.call());
+      }
+      transport.lanes.setWidth(4);
+    }
+    forgotten.set(streams.get());
+    try {
+      ask.call();
+    } catch (ExecutionException e) {
+      assertTrue(Integer.parseInt(ask.call()) >= forgotten.get(), "the client's one repeat gets a new connection");
+    }
   }
 
   private static String call(Lanes lanes, double now) throws Exception {
