@@ -266,6 +266,7 @@ class Gate:
         return claims
 
     def _open(self, token: str) -> Claims:
+        require(isinstance(token, str) and token.isascii(), "forged", "it is not ASCII text")
         try:
             # The same keys sign other things than verdicts, under other types.
             header = jwt.get_unverified_header(token)

@@ -172,4 +172,5 @@ class GateTest(unittest.TestCase):
         self.assert_refused("its iss", sign(iss="other"))
         self.assert_refused("not a verdict", sign(typ="regioncheck-head+jwt"))
         self.assert_refused("segments", "")
+        self.assert_refused("not ASCII", "\ud83d")
         self.assert_refused("could not be verified", base64url_encode(b"[" * 5000).decode() + "..")

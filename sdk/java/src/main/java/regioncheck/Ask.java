@@ -1,5 +1,6 @@
 package regioncheck;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Objects;
@@ -67,9 +68,16 @@ public final class Ask {
     return set("max_tcp_gap_ms", ms);
   }
 
-  /** Sets any member by its name in the API. Null is refused, since it would turn a check off. */
+  /**
+   * Sets any member by its name in the API. Null is refused, since it would turn a check off. So is text with half of a surrogate pair, which
+   * would be sent with a question mark in its place, and so could name another subject.
+   */
   public Ask set(String name, Object value) {
-    members.add(name, Json.GSON.toJsonTree(Objects.requireNonNull(value, name)));
+    JsonElement member = Json.GSON.toJsonTree(Objects.requireNonNull(value, name));
+    if (member.toString().codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw new IllegalArgumentException(name + " has half of a character, as text does that was cut to a length");
+    }
+    members.add(name, member);
     return this;
   }
 

@@ -221,6 +221,15 @@ class ClientTest {
   }
 
   @Test
+  void refusesAnAskWithHalfOfACharacter() {
+    String whole = "ann" + Character.toString(0x1F600);
+    Ask ask = new Ask(whole, "key", List.of("US"));
+    assertThrows(IllegalArgumentException.class, () -> new Ask(whole.substring(0, 4), "key", List.of("US")));
+    assertThrows(IllegalArgumentException.class, () -> ask.context(whole.substring(4)));
+    assertThrows(IllegalArgumentException.class, () -> ask.set("regions", List.of("US", whole.substring(4))));
+  }
+
+  @Test
   void noProxyTakesDomainsAddressesPrefixesAndPorts() {
     assertProxied(false, "c1.corp.test", "*", "corp.test", ".corp.test", "*.corp.test", "x, C1.Corp.Test", "corp.test:443");
     assertProxied(true, "c1.corp.test", "", "orp.test", ".c1.corp.test", "corp.test:80", "10.0.0.0/8");
