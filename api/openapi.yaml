@@ -238,7 +238,7 @@ paths:
       operationId: getKeys
       tags: [checks]
       summary: The keys that sign verdicts
-      description: It may be cached for 5 minutes.
+      description: Its caller may keep it for 5 minutes. A shared cache must not, since gates would then obey a revocation late.
       security: []
       responses:
         '200':

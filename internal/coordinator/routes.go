@@ -49,6 +49,7 @@ func (c *Coordinator) getKeys(w http.ResponseWriter, _ *web.Request) error {
 	if err := web.NeedFresh(c.Catalog); err != nil {
 		return err
 	}
-	w.Header().Set("Cache-Control", fmt.Sprintf("max-age=%.0f", api.JWKSLife.Seconds()))
+	// A cache on the way would add its own time to that for which a gate keeps a revoked key.
+	w.Header().Set("Cache-Control", fmt.Sprintf("private, max-age=%.0f", api.JWKSLife.Seconds()))
 	return web.WriteJSON(w, c.Keys.JWKS())
 }
