@@ -333,6 +333,8 @@ func TestThePreviousVerdictMustBeTheSubjectsOwn(t *testing.T) {
 		_, foreign := other.prove(other.askFrom(recordtest.Denver), fibre)
 		ask := r.askFrom(durango)
 		ask.Previous = foreign
+		assert.Equal(t, api.CodeUnavailable, r.refusal(ask), "its keys are behind its catalog")
+		r.Keys.CatalogRev.Store(r.Catalog.Snapshot().Revision())
 		assert.Equal(t, api.CodeBadPrevious, r.refusal(ask), "only this refusal has a session ask again without it")
 		forged := token[:len(token)-86] + foreign[len(foreign)-86:]
 		for _, ask.Previous = range []string{"x", forged, token[:len(token)/2], token[:len(token)-2], token + "\n", `"` + token + `"`} {

@@ -66,6 +66,9 @@ func TestOnceAChangeIsAnsweredNoCoordinatorIssuesAChallengeWithoutIt(t *testing.
 		"re-checks":  func(*cluster) []string { return []string{"region", "recheck", "wide", "--max-seconds", "20"} },
 		"a tenant":   func(*cluster) []string { return []string{"tenants", "set", tenant, "--fresh-seconds", "60"} },
 		"a verifier": func(*cluster) []string { return []string{"verifiers", "retire", "v1", "--force"} },
+		"the signing key": func(c *cluster) []string {
+			return []string{"keys", "rotate", "signing", "--audit-key", c.AuditKeyFile, "--force"}
+		},
 	} {
 		simtest.Run(t, name, func(t *testing.T) {
 			c := start(t, 1, 2, 6)

@@ -17,6 +17,10 @@ const Lease = staleAfter + staleAfter/9
 // ServerKind is the kind of watched servers, which package watch declares.
 const ServerKind = "server"
 
+// KeyringKind is the kind of the shared keys, which package enrol declares. They are terms, since a coordinator that has missed a new
+// signing key would have callers ask again without their previous verdicts.
+const KeyringKind = "keyring"
+
 // TermsChanged is when this process last read a change to the terms of checks, which is no earlier than that change was
 // saved. A read of the whole catalog counts as one.
 func (s *Snapshot) TermsChanged() time.Time { return s.termsChanged }
@@ -33,7 +37,7 @@ func (s *Snapshot) termsChangeWith(changes ledger.Changes) bool {
 // it must not. One that misses a new tenant, API key or server can only refuse. A new kind also belongs in lastChangeOf.
 func (s *Snapshot) isTerm(key string) bool {
 	switch kind, id, _ := strings.Cut(key, "/"); kind {
-	case Cluster.name, Regions.name, zoneLayers.name, Rechecks.name, Verifiers.name, lastRevocation.name:
+	case Cluster.name, Regions.name, zoneLayers.name, Rechecks.name, Verifiers.name, lastRevocation.name, KeyringKind:
 		return true
 	case Tenants.name, APIKeys.name, ServerKind:
 		_, existed := s.rows(kind).Get(id)
