@@ -25,3 +25,12 @@ Without that rule they had none. Nor had they when it also required that nothing
 **Fix.** It now requires that. A write of over 1.5 s can still pass for a hung one, and such disks miss every check anyway.
 
 **Test.** `TestEquallySlowDisksCostNoElection`.
+
+## A new leader that never commits
+
+**Found by** new seeds of `TestRandomFaultsOnSlowDisksAndLongRoutes`: 1000187, 1000391, 1000481 and 1000901, of the first thousand. Writes took 0.9 to 1.4 s.
+
+A new leader commits nothing until its followers have caught up. It resigned after 1.5 s, was elected again, and so on for ever. Each follower had just said that it was stalled, and so was not reached, while another's older word still counted it as working.
+
+A follower's own word now outweighs another's. A leader that reaches everybody can then never resign by this rule, however long a write takes. `TestALeaderThatReachesAllItsSlowFollowersDoesNotResign` shows it.
+That also keeps `TestEquallySlowDisksCostNoElection` passing without the earlier fix, so its planted bug now turns this rule off instead.

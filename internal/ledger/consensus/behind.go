@@ -56,7 +56,7 @@ func (n *Node) blocksAMajority() bool {
 	if n.ticks < n.ledAt+slowTicks || n.commit >= n.ago(slowTicks).last || n.commit > n.ago(slowTicks).commit {
 		return false
 	}
-	working := slices.DeleteFunc(n.active(), func(name string) bool { return name == n.cfg.Name || n.detector.silence(name) >= vouchTicks })
+	working := slices.DeleteFunc(n.active(), func(name string) bool { return name == n.cfg.Name || !n.detector.works(name) })
 	reached := len(slices.DeleteFunc(slices.Clone(working), func(name string) bool { return !n.detector.sees(name) }))
 	if !n.disk.stalled(n.ticks) {
 		reached++

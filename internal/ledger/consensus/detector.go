@@ -28,15 +28,27 @@ type detector struct {
 type liveness struct {
 	// seenAt is the tick of the last answer that showed it at work, and vouchedAt the last at which another replica said so. Tick 0 is never.
 	seenAt, vouchedAt int
+	// stuckAt is the tick of its last answer, if that did not show it at work.
+	stuckAt int
 	// closed says that it has closed its connection since.
 	closed bool
 }
 
 // noteAnswer takes a peer's own account. One whose log is damaged, or whose disk finishes none of its writes, is as good as silent.
 func (d *detector) noteAnswer(name string, a standing) {
+	l := d.peers[name]
 	if !a.stalled && !a.damaged {
-		d.peers[name] = liveness{seenAt: *d.now, vouchedAt: d.peers[name].vouchedAt}
+		l = liveness{seenAt: *d.now, vouchedAt: l.vouchedAt}
+	} else {
+		l.stuckAt = *d.now
 	}
+	d.peers[name] = l
+}
+
+// works reports whether the named peer has just been at work. Its own word that it is not outweighs another's, which is older.
+func (d *detector) works(name string) bool {
+	l := d.peers[name]
+	return d.silence(name) < vouchTicks && (l.stuckAt == 0 || *d.now-l.stuckAt >= vouchTicks)
 }
 
 // noteVouched takes what another replica's seen has returned for a view.

@@ -84,3 +84,22 @@ func TestDisksThatAllTurnSlowAtOnceCostNoElection(t *testing.T) {
 		require.Equal(t, term, leader.term(), "%d ticks late:%s", late, s)
 	}
 }
+
+// A new leader commits nothing until its followers have caught up, which takes them several writes. Each is stalled for most of
+// those, while the other still vouches for it from before.
+func TestALeaderThatReachesAllItsSlowFollowersDoesNotResign(t *testing.T) {
+	for slowness := 30; slowness < 50; slowness += 3 {
+		s, m := serving(t, 3, Config{})
+		s.cutOff(m[0])
+		for range 600 {
+			s.propose(m[0])
+		}
+		s.step()
+		s.powerCut(m...)
+		s.packets, s.blocked, s.distance, s.slowness = nil, nil, 3, slowness
+		require.True(t, s.until(1000, func() bool { return s.leader() != nil }))
+		term := s.leader().term()
+		require.True(t, s.commits(2000), "writes of %d ticks:%s", slowness, s)
+		require.Equal(t, term, m[0].term(), "writes of %d ticks", slowness)
+	}
+}
