@@ -12,6 +12,9 @@
 **Cost.** Each replica has five minutes of packs more on its disk, and reads each pack from the bucket once more. The oldest files go early once they take more than the room that is left.
 So in an outage of the bucket the disks fill up to five minutes sooner, and a disk that is nearly full gives no protection.
 
+**Result.** The script held in 2 runs of 2. The second went on until the replicas had sent the lost packs again and deleted their files, and then read all 38,700 verdicts from the bucket.
+An earlier such run gave up after 400 s, which did not allow for the second wait.
+
 **What failed.** At first every purge job began the wait again. The scrubber's look at a pack is such a job, so in a small archive no file was ever deleted. Now only a put does.
 
 **Tests.** `TestPacksOutlastAPowerCutOfAStoreThatHadNotSyncedThem`, `TestAnErasureReachesTheFilesThatAreKeptAfterTheirUpload`, `TestAPurgeThatTheStoreHadNotSyncedIsMadeAgain`,

@@ -11,4 +11,7 @@ A pack's size is not known beforehand, so its writing stops before it takes the 
 
 **Cost.** On such disks packing competes with saves during a peak. A pack that does not fit in the reserve still needs a person to free space.
 
+**Result.** The script held in 2 runs of 2, on two cores that were shared with other work. Packing could not keep up there, so each disk was full a few times, and recovered by itself.
+A third run, on busier cores, never reached a peak, and failed in its set-up.
+
 **Tests.** `TestPackingStopsWaitingForAPeakOnceTheDiskIsShort`, `TestPackingLeavesTheLastOfADisk` and `lab/repro/core/peak-fills-the-disks.sh`.
