@@ -37,7 +37,7 @@ The first verdict after a force or a restore waits up to 100 ms and a round trip
 
 In each of these both sides can serve. None loses a verdict unasked: the new ledger stops when it is shown the old one's mark.
 
-- The old ledger never stopped serving, or a coordinator runs `--without-witness`.
+- Most of the old replicas [never stopped running](bugs/running-replica-resumes-a-forced-history.md), or a coordinator runs `--without-witness`.
 - Verifiers write marks to disk every 0.6 s, or 2.4 s while they rest. A quorum of them can lose power in that time after a history's first verdict, and return on the other side.
   `TestKnownVerifiersThatLosePowerAtOnceForgetANewHistory` shows it. The cure is a call that a verifier answers only after its sync, which is a change of protocol that we had no time for.
 - The two ledgers count different verifiers, by two or more. A ledger leaves out those that have never checked in, and an old backup lacks later ones. With one left out, three of the other four will do, which is safe unless the other side runs `--without-witness`. The adapted script does that, and broke in one run of seven, on a cluster that was seconds old. It breaks the same way if one verifier is kept from checking in.

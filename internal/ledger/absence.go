@@ -6,6 +6,7 @@ import (
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
 
@@ -94,16 +95,47 @@ func (c *Client) GuardAbsences(ctx context.Context, learn func(context.Context))
 
 // awaitUnbrokenTime reports, before ctx ends, that the ledger has counted on from a reading. Most replicas cannot have started
 // on old disks, which would have ended the epoch, nor woken from an old memory, which would have lost time or ended it too.
+// Most must also have kept running, or the ledger may be one that an operator has replaced.
 func (c *Client) awaitUnbrokenTime(ctx context.Context, from leaderTime) bool {
 	for sleep.For(ctx, witnessesFirst) == nil {
 		least := from.ledger + time.Since(from.heardAt) - absenceLimit
 		reply, err := c.call(ctx, rpc.KindTime, nil)
 		r := codec.NewReader(reply)
 		if epoch, ms := r.Uvarint(), r.Uvarint(); err == nil && r.Close() == nil {
-			return epoch == from.epoch && int64(ms) >= least.Milliseconds()
+			if unbroken := epoch == from.epoch && int64(ms) >= least.Milliseconds(); !unbroken || c.mostKeptRunning() {
+				return unbroken
+			}
 		}
 	}
 	return false
+}
+
+// trustRuns follows each word of the leader. It needs the lock.
+func (c *Client) trustRuns() {
+	for _, s := range c.servers {
+		if s.announcement != nil && !c.absences.held() {
+			s.trustedRun = s.announcement.Run
+		}
+	}
+}
+
+// mostKeptRunning reports whether a majority of the voters are in the runs and the history that they were in before the absence.
+// Any force would have taken one of them into another history. The epoch does not show that: one replica that kept running
+// hands it to another that has restarted, though that one was forced meanwhile and is on an old disk, or a third was restored.
+func (c *Client) mostKeptRunning() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var kept int
+	for _, replica := range c.view.Replicas {
+		s := c.servers[replica.Addr]
+		if replica.Learner || s == nil || s.announcement == nil {
+			continue
+		}
+		if s.announcement.Run == s.trustedRun && entry.HistoryOf(s.announcement.Term) == c.view.History {
+			kept++
+		}
+	}
+	return kept >= c.view.Quorum()
 }
 
 // Absent reports whether the client is in an absence, or has yet to learn others' marks after one, or to tell them of a new history.

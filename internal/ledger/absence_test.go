@@ -109,6 +109,33 @@ func TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning(t *testing.T) {
 		_, err := c.Head(patient(t), "north")
 		require.NoError(t, err)
 	})
+	simtest.Run(t, "a pause, and a restart of one", func(t *testing.T) {
+		cluster, c := start(t)
+		_, followers := cluster.Roles()
+		followers[0].Freeze()
+		followers[1].Kill()
+		require.Eventually(t, c.Absent, ledgertest.Patience, 10*time.Millisecond)
+		followers[0].Thaw()
+		followers[1].Start()
+		_, err := c.Head(patient(t), "north")
+		require.NoError(t, err)
+	})
+	// The epoch goes on. But the suspended replica may have been restored meanwhile, or forced with the one that restarts.
+	simtest.Run(t, "a restart of one beside a suspended one", func(t *testing.T) {
+		cluster, c := start(t)
+		_, followers := cluster.Roles()
+		followers[0].Kill()
+		time.Sleep(6 * time.Second)
+		epoch := ledgertest.Now(c).Epoch
+		followers[1].Kill()
+		time.Sleep(3 * time.Second)
+		followers[1].Start()
+		_, err := cluster.Client().Head(patient(t), "north")
+		require.NoError(t, err)
+		require.Equal(t, epoch, ledgertest.Now(c).Epoch)
+		_, err = c.Head(within(t, 15*time.Second), "north")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
 	// The third replica counts the old epoch throughout.
 	simtest.Run(t, "a rollback of two", func(t *testing.T) {
 		cluster, c := start(t)

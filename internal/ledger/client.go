@@ -74,6 +74,8 @@ type server struct {
 	refounded    bool
 	// runs are those that have answered at this address, in the order in which they were first heard.
 	runs []uint64
+	// trustedRun is the last that was heard outside an absence.
+	trustedRun uint64
 	// heardAt is when its last announcement came, and steadyAt when the last one after a silence did.
 	heardAt, steadyAt time.Time
 }
@@ -186,6 +188,7 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		c.cluster, c.verdicts = b.Cluster, b.Verdicts
 		c.time.hear(b.Clock)
 		c.absences.hearLeader(now, c.time)
+		c.trustRuns()
 	}
 	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Replicas) == 0 {
 		moved := !slices.Equal(b.View.Replicas, c.view.Replicas)

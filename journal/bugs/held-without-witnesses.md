@@ -20,6 +20,8 @@ On a cluster, reads and changes returned 4 s after a pause or a cut. Before, the
 **Cost.** Where 0.5.0 waited, one rollback can now be served: most replicas wake from old memories without losing a second of the ledger's time, and no verifier answers for 3 s.
 That needs a snapshot under 2 s old, or the time of a replica that kept running. It was found by reading, and not tried.
 
+Most replicas must now also [have kept running](running-replica-resumes-a-forced-history.md).
+
 **What cannot be had.** After a restart of most replicas the coordinator still waits for `--without-witness`. The dead coordinator may have been given a verdict, and the replicas' machines put back. Every node that can be asked then holds what it would after a plain restart.
 
 **Test.** `TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning`.
