@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,11 +14,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/notefile"
+	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/wire"
 )
@@ -215,4 +221,16 @@ func TestASurvivorThatHasEveryMarkNamesNoLoss(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, losses)
 	})
+}
+
+func TestOnlyABackupThatEndsBeforeTheReplicasNoteNamesALoss(t *testing.T) {
+	folder, noted := t.TempDir(), entry.Position{Term: 5, Index: 100}
+	note, err := notefile.Open(vfs.Default, filepath.Join(folder, replica.CommitFile), 1, slog.Default(), nil)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(note.Write(codec.AppendUvarints(nil, noted.Term, noted.Index)), note.Close()))
+	for end, lines := range map[entry.Position]int{{Term: 5, Index: 99}: 1, noted: 0, {Term: 5, Index: 101}: 0, {Term: 4, Index: 200}: 1} {
+		advice, err := wentOnAdvice("l1", folder, end)
+		require.NoError(t, err)
+		require.Len(t, advice, lines, "%v", end)
+	}
 }
