@@ -94,6 +94,7 @@ func TestUnconfirmedVerdictsNeedAnAcceptedLossAndStayReadable(t *testing.T) {
 	ledgertest.PowerCut(100, cluster.Nodes...)
 	c.Close()
 	cluster.Client().Close()
+	survivor.ForgetCommit()
 	survivor.Start()
 	tape := filepath.Join(dir, "tape")
 	_, err = backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.Default, tape, nil, func(_, _ uint64) {})
