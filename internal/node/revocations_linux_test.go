@@ -185,6 +185,8 @@ func TestNoRecoveryGivesARightBack(t *testing.T) {
 				c.stop("l1")
 				c.runWith("l1", replica)
 				c.awaitHealth()
+				// Each verifier checks in within 3 s. One that the backup does not know to have started is no witness, and only a bare quorum returns.
+				time.Sleep(5 * time.Second)
 
 				ends, ended := make([]func(), len(restrictions)), make([]func() bool, len(restrictions))
 				for i, r := range restrictions {
