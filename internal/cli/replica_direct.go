@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/condition"
@@ -41,7 +42,9 @@ func asReplica(command *cobra.Command, run func(cmd *cobra.Command, args []strin
 			return fmt.Errorf("the certificate in %s expired on %s: use a running replica's folder, or 'regioncheck recover' if none is left",
 				*dir, expires.Format(time.DateOnly))
 		}
-		replicas := ledger.NewClient(id, append(slices.Collect(maps.Values(state.Cluster.Replicas)), state.Spec.Address))
+		addrs := append(slices.Collect(maps.Values(state.Cluster.Replicas)), state.Spec.Address)
+		sockets.Names.Await(cmd.Context(), addrs)
+		replicas := ledger.NewClient(id, addrs)
 		defer replicas.Close()
 		return run(cmd, args, entry.Replica{Name: id.Name, Addr: state.Spec.Address}, replicas)
 	}

@@ -12,8 +12,8 @@ const nextAddressAfter = 100 * time.Millisecond
 
 // dialTCP connects to a host at the latest addresses that names has for it, whatever its name servers say now.
 func dialTCP(ctx context.Context, dialer *net.Dialer, names *NameCache, address string) (net.Conn, error) {
-	host, port, err := net.SplitHostPort(address)
-	if _, notAnIP := netip.ParseAddr(host); err != nil || notAnIP == nil || host == "" {
+	host, port, isName := splitName(address)
+	if !isName {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
 	ips, err := names.LookUp(ctx, host)
@@ -23,6 +23,13 @@ func dialTCP(ctx context.Context, dialer *net.Dialer, names *NameCache, address 
 	return DialAny(ctx, ips, func(ctx context.Context, ip netip.Addr) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))
 	})
+}
+
+// splitName reports whether an address has a host that must be looked up.
+func splitName(address string) (host, port string, isName bool) {
+	host, port, err := net.SplitHostPort(address)
+	_, notAnIP := netip.ParseAddr(host)
+	return host, port, err == nil && notAnIP != nil && host != ""
 }
 
 // DialAny returns the first connection that is made, or else the failure at the first address.

@@ -16,6 +16,8 @@ const (
 	lookupPatience = 250 * time.Millisecond
 	// A look-up that fails can cost a name server ten queries. So the next waits for a tenth of the time for which they have, up to this.
 	longestNamePause = 2 * time.Second
+	// longestAwait allows for two silent name servers, of the three that a resolver can have.
+	longestAwait = 12 * time.Second
 	// mostNames is far more than a cluster has. Past it, the name that was looked up longest ago is forgotten.
 	mostNames = 1 << 14
 )
@@ -72,6 +74,20 @@ func (c *NameCache) LookUp(ctx context.Context, host string) ([]netip.Addr, erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return n.found, n.err
+}
+
+// Await returns once the hosts of these addresses have been looked up. It is for a command that takes a peer's silence for
+// an answer, and must not count a name server's towards that.
+func (c *NameCache) Await(ctx context.Context, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, longestAwait)
+	defer cancel()
+	var lookups sync.WaitGroup
+	for _, address := range addresses {
+		if host, _, isName := splitName(address); isName {
+			lookups.Go(func() { _, _ = c.LookUp(ctx, host) }) // The dial reports a failure.
+		}
+	}
+	lookups.Wait()
 }
 
 // begin starts a look-up if one is due, and returns the name with a copy of it.

@@ -123,3 +123,23 @@ func TestTheNameThatWasLookedUpLongestAgoIsForgotten(t *testing.T) {
 		require.NotContains(t, names.names, "0")
 	})
 }
+
+func TestACommandCanWaitOutASilentNameServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &nameServer{has: before, takes: 10 * time.Second}
+		names, began := NewNameCache(server.resolve), time.Now()
+		names.Await(t.Context(), []string{"l1.test:7400", "l2.test:7400", "192.0.2.3:7400"})
+		require.Equal(t, 10*time.Second, time.Since(began))
+		require.Equal(t, 2, server.asked)
+		found, err := names.LookUp(t.Context(), "l2.test")
+		require.NoError(t, err)
+		require.Equal(t, []netip.Addr{before}, found)
+		require.Equal(t, 10*time.Second+lookupPatience, time.Since(began))
+
+		server.change(func() { server.takes = time.Minute })
+		began = time.Now()
+		names.Await(t.Context(), []string{"l3.test:7400"})
+		require.Equal(t, longestAwait, time.Since(began))
+		time.Sleep(time.Minute) // for the look-ups to end
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
@@ -148,7 +149,7 @@ func (r *Recovery) renew(keys *keyring.Keys) error {
 }
 
 // checkSuccession makes sure that the old verifiers will find the new nodes, and no other ledger.
-func (r *Recovery) checkSuccession(before *catalog.Snapshot, keys *keyring.Keys, successors members) error {
+func (r *Recovery) checkSuccession(ctx context.Context, before *catalog.Snapshot, keys *keyring.Keys, successors members) error {
 	known := func(old *enrol.Node) bool {
 		return slices.Contains(successors[0].state.Cluster.Coordinators, old.Spec.Address)
 	}
@@ -168,6 +169,7 @@ func (r *Recovery) checkSuccession(before *catalog.Snapshot, keys *keyring.Keys,
 	for _, old := range enrol.WithRole(before, identity.Ledger) {
 		addrs = append(addrs, old.Spec.Address)
 	}
+	sockets.Names.Await(ctx, addrs)
 	client := ledger.NewClient(id, addrs)
 	defer client.Close()
 	return r.RequireStopped(client)
@@ -229,7 +231,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 		return nil, err
 	}
 	if r.KeepAuthority {
-		if err := r.checkSuccession(before, keys, members); err != nil {
+		if err := r.checkSuccession(ctx, before, keys, members); err != nil {
 			return nil, fmt.Errorf("%w. Then empty %s, and recover again", err, r.Data)
 		}
 		to.Succeeds = replicasCertificates(before)
