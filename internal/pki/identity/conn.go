@@ -58,6 +58,10 @@ func PeerOf(conn net.Conn) (Peer, error) {
 	if err := secured.HandshakeContext(ctx); err != nil {
 		return Peer{}, err
 	}
+	// Anybody can show a node's certificate. Only the end of the handshake shows that the peer has its key.
+	if accepted, ok := secured.NetConn().(*watchedConn); ok && accepted.place != nil {
+		accepted.place.Release()
+	}
 	state := secured.ConnectionState()
 	return PeerOfState(&state)
 }
@@ -77,7 +81,7 @@ func PeerOfState(state *tls.ConnectionState) (Peer, error) {
 // Listen accepts mutual TLS connections from nodes with an allowed role. Each
 // is a *tls.Conn whose handshake runs on first use.
 //
-// Until a connection has shown a certificate, it is a stranger's. Those may have an eighth of the process's files,
+// Until a connection has ended its handshake, it is a stranger's. Those may have an eighth of the process's files,
 // which is enough for all verifiers at once. Beyond that, the address with the most loses its oldest.
 func (id *Identity) Listen(addr string, allow ...Role) (net.Listener, error) {
 	inner, err := sockets.Default.Listen(context.Background(), "tcp", addr)
@@ -104,10 +108,12 @@ func (l *listener) Accept() (net.Conn, error) {
 		_ = raw.Close() // Its handshake fails.
 	}
 	conn := &watchedConn{Conn: raw, id: l.id, place: place}
-	return tls.Server(conn, l.id.mutualTLS(l.allow, func(peer Peer) {
-		place.Release()
+	var secure *tls.Conn
+	secure = tls.Server(conn, l.id.mutualTLS(l.allow, func(peer Peer) {
 		conn.watch(peer)
-	})), nil
+		go func() { _, _ = PeerOf(secure) }() // An HTTP server never calls it.
+	}))
+	return secure, nil
 }
 
 // Dial connects over mutual TLS to a node that has the wanted role.
