@@ -50,6 +50,7 @@ func (c *Coordinator) IssueForServer(ctx context.Context, tenant string, ask *Se
 	if err := checkAsk(&ask.Ask); err != nil {
 		return nil, err
 	}
+	issuer := c.issuerAt(c.Catalog.Snapshot()) // before the border is read
 	border, err := c.borderOfServer(ctx, tenant, ask)
 	if err != nil {
 		return nil, err
@@ -62,7 +63,7 @@ func (c *Coordinator) IssueForServer(ctx context.Context, tenant string, ask *Se
 	if err != nil {
 		return nil, err
 	}
-	a.shapes.border = border
+	a.shapes.border, a.issuer = border, issuer
 	if ask.Slot == nil {
 		return c.issueOnCore(ctx, turnWait, a, c.issue)
 	}

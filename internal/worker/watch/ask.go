@@ -43,8 +43,10 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 		return nil, api.Refuse(api.CodeBadRequest, "reply_key has %d bytes, and signature %d", len(replyKey), sig.Size)
 	}
 	var asker *server
+	var written uint64
+	id := scoped(ask.Tenant, ask.Name)
 	err := s.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {
-		asker = signerOf(snapshot, ask)
+		asker, written = signerOf(snapshot, ask), servers.RevisionOf(snapshot, id)
 		return asker != nil
 	})
 	if err != nil {
@@ -66,6 +68,10 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 	issued, slotLeft, err := s.issue(ctx, asker, ask)
 	if err != nil {
 		return nil, err
+	}
+	// The token names a later revision of the catalog than the one that the server was read from, so it must hold there too.
+	if servers.RevisionOf(s.Catalog.Snapshot(), id) != written {
+		return nil, api.RetryLater(api.CodeUnavailable, time.Second, "the server has just been changed: ask again")
 	}
 	answer := &api.AgentChallenge{Challenge: *issued, IntervalSeconds: asker.IntervalSeconds, NextSlotMs: min(slotLeft, agent.LongestSleep).Milliseconds()}
 	answer.Token = ""
