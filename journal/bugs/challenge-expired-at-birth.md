@@ -9,4 +9,7 @@
 **Fix.** A follower tells coordinators the epoch and time of the peer that it would pass their requests to, if its own epoch differs. To stop relaying would have been simpler, and would have cost that zone its service.
 Replicas still get its own reading, since they count on from each other's. No format changes.
 
-**Test.** `TestAFollowerThatMissedAnEpochRelaysThePresentOne`.
+**A second reader's find** (a model, by reading). That peer can be a follower too, and the one that is behind, or emptied and in no epoch. Its epoch is now taken only if it has one, and has applied as many verdicts.
+If both followers have missed the epoch, the old one is still told until the second, which hears the leader, has caught up.
+
+**Tests.** `TestAFollowerThatMissedAnEpochRelaysThePresentOne` and `TestARelayTakesNoEpochFromAFollowerThatIsBehindIt`.

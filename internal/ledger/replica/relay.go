@@ -33,14 +33,19 @@ func (r *Replica) towardsLeader(status consensus.Status) (next string, direct bo
 
 // relayedClock returns the time to tell a coordinator whose requests would go on to the named peer. A follower that is cut off
 // or behind may not have applied the last epoch, and challenges that were issued in its own would already have expired.
-func (r *Replica) relayedClock(own clock.Reading, next string) clock.Reading {
+// If that peer is itself a follower, it may be the one that is behind.
+func (r *Replica) relayedClock(own *rpc.Announcement, next string) clock.Reading {
 	m := &r.measured
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if b := m.announcements[next]; b.value != nil && b.value.Clock.Epoch != own.Epoch {
-		own.Epoch, own.Ledger = b.value.Clock.Epoch, b.value.Clock.Ledger+time.Since(b.at)
+	told, b := own.Clock, m.announcements[next]
+	if b.value == nil || b.value.Clock.Epoch == told.Epoch {
+		return told
 	}
-	return own
+	if b.value.Leader || b.value.Clock.Epoch != 0 && b.value.Verdicts >= own.Verdicts {
+		told.Epoch, told.Ledger = b.value.Clock.Epoch, b.value.Clock.Ledger+time.Since(b.at)
+	}
+	return told
 }
 
 // answerRelayed passes a coordinator's request on towards the leader, or carries it out if this replica leads.
