@@ -10,6 +10,6 @@
 
 **What failed.** The age of the last committed entry is no such measure: it can have been proposed just before its write ended.
 
-**Cost.** A leader whose disk turns slow within 1.5 s of another pause keeps the lead for up to that long.
+**Cost.** A leader whose disk turns slow within 1.5 s of another pause keeps the lead for up to that long, and for up to 9 s if such pauses keep coming.
 
-**Test.** `TestDisksThatAllTurnSlowAtOnceCostNoElection`. It replaces the test of the wrong guess, which passed with no fix.
+**Test.** `TestDisksThatAllTurnSlowAtOnceCostNoElection`. The test of the wrong guess, `TestALongWriteOnSlowDisksCostsNoElection`, passes with no fix, and stays for the case that it covers.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -101,5 +102,33 @@ func TestALeaderThatReachesAllItsSlowFollowersDoesNotResign(t *testing.T) {
 		term := s.leader().term()
 		require.True(t, s.commits(2000), "writes of %d ticks:%s", slowness, s)
 		require.Equal(t, term, m[0].term(), "writes of %d ticks", slowness)
+	}
+}
+
+// A write that begins a segment or changes the catalog takes several syncs, at every replica at once.
+func TestALongWriteOnSlowDisksCostsNoElection(t *testing.T) {
+	const sync = 12
+	for _, replicas := range []int{3, 5} {
+		for late := range sync {
+			s, m := serving(t, replicas, Config{})
+			leader, term := m[0], m[0].term()
+			for _, each := range m {
+				each.node.SetWriteTime(sync * TickEvery)
+			}
+			load := func(steps int) {
+				for range steps {
+					s.propose(leader)
+					s.step()
+				}
+			}
+			s.slowness = sync
+			load(2*newTicks + late)
+			s.slowness = math.MaxInt
+			load((longWrite - 1) * sync)
+			s.slowness = sync
+			load(2 * newTicks)
+			require.Equal(t, term, leader.term(), "%d replicas:%s", replicas, s)
+			require.Empty(t, leader.node.membership.Suspended())
+		}
 	}
 }
