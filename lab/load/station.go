@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/pki/identity"
 	"regioncheck/lab/link"
 )
 
@@ -33,6 +34,7 @@ func ServeStation(listener net.Listener, fleet *link.Fleet, here []string, cpus 
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				defer conn.Close()
+				_, _ = identity.PeerOf(conn)               // or the listener counts it as a stranger's
 				_ = lines.ServeHost(conn, s.originNs.Load) // The generator connects again.
 			}()
 		}

@@ -81,7 +81,7 @@ func PeerOfState(state *tls.ConnectionState) (Peer, error) {
 // Listen accepts mutual TLS connections from nodes with an allowed role. Each
 // is a *tls.Conn whose handshake runs on first use.
 //
-// Until a connection has ended its handshake, it is a stranger's. Those may have an eighth of the process's files,
+// Until PeerOf has ended its handshake, a connection is a stranger's. Those may have an eighth of the process's files,
 // which is enough for all verifiers at once. Beyond that, the address with the most loses its oldest.
 func (id *Identity) Listen(addr string, allow ...Role) (net.Listener, error) {
 	inner, err := sockets.Default.Listen(context.Background(), "tcp", addr)
@@ -108,12 +108,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		_ = raw.Close() // Its handshake fails.
 	}
 	conn := &watchedConn{Conn: raw, id: l.id, place: place}
-	var secure *tls.Conn
-	secure = tls.Server(conn, l.id.mutualTLS(l.allow, func(peer Peer) {
-		conn.watch(peer)
-		go func() { _, _ = PeerOf(secure) }() // An HTTP server never calls it.
-	}))
-	return secure, nil
+	return tls.Server(conn, l.id.mutualTLS(l.allow, conn.watch)), nil
 }
 
 // Dial connects over mutual TLS to a node that has the wanted role.

@@ -55,6 +55,11 @@ func (b *Local) Serve(id *identity.Identity, addr string) (stop func(), err erro
 	})
 	// Hosts of an earlier run may still be knocking, and their failed handshakes are not news.
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: patience, ErrorLog: log.New(io.Discard, "", 0)}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateActive {
+			_, _ = identity.PeerOf(conn) // or the listener counts it as a stranger's
+		}
+	}
 	go func() { _ = server.Serve(listener) }()
 	return func() {
 		// The last hosts to post must hear that they did.
