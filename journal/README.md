@@ -288,4 +288,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [What to do about two clocks that lose time](clocks-that-lose-time.md)
 - [Travel from every earlier place](travel-from-every-place.md)
 - [A cheater who checks again](checking-again.md)
-- [A bucket that acknowledges before it syncs](unsynced-archive.md)
+- [A store that answers before it syncs](unsynced-archive.md)
