@@ -14,4 +14,6 @@ The other cure was to count from the first verdict after the label. Then a host 
 
 A first version took the longer interval from what a version remembers of its last shortening. That missed a REJECTED from before a removal or two shortenings, and gave a customer up to two days of its predecessor's other verdicts. Now the interval is looked up for the REJECTED alone.
 
+**Still open.** If a CONFIRMED ended a REJECTED, and the server then got the label with a new key or position, the export has only the REJECTED. The customer works out more time outside than is signed. The cure would show it an earlier machine's confirmations. `TestKnownAnExportLacksTheConfirmationThatEndedAnEarlierRejection` shows it.
+
 **Test.** `TestACustomerHasTheVerdictsThatStillCountWhenItGetsAServer`, `TestACustomerHasARejectionFromBeforeARemoval`.

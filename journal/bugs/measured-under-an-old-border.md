@@ -10,4 +10,4 @@
 
 **Cost.** After a new border, an unprovable server is `silent` with the cause `new` until its next check, as a confirmed one is. That raises no alert. The border of an unproven check is not stored, so a border that is dated before a stored progress, but saved after it, still leaves that check counting.
 
-**Test.** `TestACheckThatProvedNothingEndsWithItsTerms`, `TestNoEditChangesWhatIsSignedOfAServerAbroad`.
+**Test.** `TestACheckThatProvedNothingEndsWithItsTerms`, `TestNoEditChangesWhatIsSignedOfAServerAbroad`. `TestKnownACheckOutlastsABorderThatIsSavedLate` shows what is left. Comparing the border's date with the check's would miss a check that came between the date and the save, so the cure is to store the check's border, in a new format.

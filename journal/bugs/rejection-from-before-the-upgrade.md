@@ -10,4 +10,4 @@
 
 **Cost.** One read of at most two days' edits, once for each tenant with such a server. If 0.8.0 ended that day, it has begun to sign the wrong time, and that runs out within 48 hours of the REJECTED.
 
-**Test.** `TestARejectionThatAnEarlierReleaseProlongedCountsByItsOwnInterval`, and `lab/repro/customers/rejection-from-before-the-upgrade.sh`, which upgrades a stopped cluster.
+**Test.** `TestARejectionThatAnEarlierReleaseProlongedCountsByItsOwnInterval`, and `lab/repro/customers/rejection-from-before-the-upgrade.sh`, which upgrades a stopped cluster. `TestKnownAProlongedRejectionCountsIfAnEarlierReleaseEndedItsDay` shows what is left. Cutting at every start would not do: a stored rejection does not say whether 0.7.0 prolonged it, or an earlier REJECTED rightly did.

@@ -8,6 +8,6 @@
 
 **Fix.** The new rejection takes the later of the two ends, in a field that is stored already. The model now says in which of the four states each moment is signed, and has histories in which a server abroad gets follow-ups and an edit every 15 s. On the old code 173 of those 200 histories failed, 19 of them in the time outside.
 
-**Cost.** None. Rejections under five other borders still push one out, as the rules say.
+**Cost.** None. [Rejections under other borders](rejections-push-one-out.md) were another way to the same end.
 
 **Test.** `TestASecondRejectionDoesNotShortenTheFirst`, `TestNoEditChangesWhatIsSignedOfAServerAbroad`.

@@ -74,11 +74,11 @@ func (p *Proof) proveUntil(ms int64) { p.LastsMs = (ms - p.AtMs) * ProofLasts / 
 // FirstRejectionThatCountsAfter returns when the earliest was made of those that a statement would count after a time.
 func (all Proofs) FirstRejectionThatCountsAfter(ms int64) (atMs int64, found bool) {
 	for _, p := range all {
-		if p.IsRejection() && p.provesUntilMs() > ms {
-			return p.AtMs, true
+		if p.IsRejection() && p.provesUntilMs() > ms && (!found || p.AtMs < atMs) {
+			atMs, found = p.AtMs, true
 		}
 	}
-	return 0, false
+	return atMs, found
 }
 
 // CutRejections lets none count for over two of the intervals that the server had at its time. intervalAt may return 0 to leave one as it is.

@@ -43,7 +43,7 @@ type Proof struct {
 	Discs []api.Circle `json:"discs,omitempty"`
 }
 
-// Proofs are those that stand, the oldest first.
+// Proofs are those that stand, the oldest first. A rejection that replaces one while that counts in statements takes its place.
 //
 // A proof does not age with the clock, but with the checks that fail to repeat it. So a server cannot wait one out by being
 // stopped or removed, and no outage ends one. One that lapses is deleted, so nothing brings it back.

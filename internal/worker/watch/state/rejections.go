@@ -7,10 +7,13 @@ package state
 //
 // A rejection holds its verdict's number and not its discs, which would outlive an erasure.
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// MostRejections is for how many borders a server keeps one. With one in all, a REJECTED under a border that was drawn for
-// the purpose could push out the one that matters.
+// MostRejections is for how many of the latest borders a server keeps one. With one in all, a REJECTED under a border that was drawn
+// for the purpose could push out the one that matters. It also keeps as many of the first that a statement still counts.
 const MostRejections = 5
 
 // A Rejudge reports whether a rejection's discs prove a key outside the border in force. known is false if they cannot be read.
@@ -75,21 +78,39 @@ func (s *Server) reject(kind Kind, v *Verdict) {
 	if kind == Outside {
 		s.Proofs = s.Proofs.overruled()
 	}
-	room := MostRejections - 1
-	kept := Proofs{rejection}
-	for _, p := range slices.Backward(s.Proofs) {
-		if p.IsRejection() && (p.Border == rejection.Border || room == 0) {
-			continue
-		}
-		if p.IsRejection() {
-			room--
-		}
-		kept = append(kept, p)
-	}
-	slices.Reverse(kept)
-	s.Proofs = kept
+	s.Proofs = s.Proofs.with(&rejection).uncrowded(&rejection)
 	s.Site.Refuted = true
 	s.cutConfirmation(0)
+}
+
+// with puts a rejection last, or in the place of its border's if a statement still counts that.
+func (all Proofs) with(rejection *Proof) Proofs {
+	isReplaced := func(p Proof) bool { return p.IsRejection() && p.Border == rejection.Border }
+	others := slices.DeleteFunc(slices.Clone(all), isReplaced)
+	place := slices.IndexFunc(all, isReplaced)
+	if place < 0 || all[place].provesUntilMs() <= rejection.AtMs {
+		place = len(others)
+	}
+	return slices.Insert(others, place, *rejection)
+}
+
+// uncrowded keeps the latest rejections, and the first that a statement still counts. No later one comes before those in the list,
+// so a host cannot end their time by having the server rejected under other borders.
+func (all Proofs) uncrowded(newest *Proof) Proofs {
+	others := all.each(func(p *Proof) bool { return p.IsRejection() && p.Border != newest.Border })
+	slices.SortStableFunc(others, func(a, b Proof) int { return cmp.Compare(a.AtMs, b.AtMs) })
+	pushedOut := others[:max(0, len(others)-(MostRejections-1))]
+	counting := 0
+	return all.each(func(p *Proof) bool {
+		if !p.IsRejection() {
+			return true
+		}
+		if p.provesUntilMs() > newest.AtMs && counting < MostRejections {
+			counting++
+			return true
+		}
+		return !slices.ContainsFunc(pushedOut, func(out Proof) bool { return out.Border == p.Border })
+	})
 }
 
 // endRejections takes in a confirmation. Releases before 0.5.0 did not keep a rejection's border.

@@ -1,0 +1,75 @@
+//go:build known
+
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/knowntest"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/state"
+)
+
+func TestKnownARejectionIsPushedOutIfFiveOthersCountedBeforeIt(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.rejectUnderOthers(1, state.MostRejections)
+	r.fail(time.Second)
+	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.fail(time.Second)
+	r.rejectUnderOthers(20, state.MostRejections)
+	r.fail(time.Hour)
+	outsideMs := r.stated("", fromMs).StateMs[api.StateOutside]
+	knowntest.Fails(t, "rejections-push-one-out", func(t require.TestingT) { require.Equal(t, 2*interval.Milliseconds(), outsideMs) })
+}
+
+func TestKnownAProlongedRejectionCountsIfAnEarlierReleaseEndedItsDay(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.fail(time.Second)
+	r.change("a", api.ServerChange{IntervalSeconds: 86_400})
+	// Release 0.8.0 carries this into the first day under the new rules, as 0.7.0 left it.
+	require.NoError(t, r.follow(t.Context(), cobalt, func(f *fold, _ ledger.Head) error {
+		f.Memories.Get(r.edited().Stamp).Proofs[0].LastsMs = state.ProofLasts * dayMs
+		return r.storeUntilNow(t.Context(), f)
+	}))
+	r.fail(time.Hour)
+	outsideMs := r.stated("", fromMs).StateMs[api.StateOutside]
+	knowntest.Fails(t, "rejection-from-before-the-upgrade", func(t require.TestingT) { require.Equal(t, 2*interval.Milliseconds(), outsideMs) })
+}
+
+func TestKnownACheckOutlastsABorderThatIsSavedLate(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	require.Equal(t, api.Inconclusive, r.check("a", distant))
+	r.fail(2 * time.Second)
+	require.NoError(t, r.storeNow(t.Context(), cobalt))
+	r.fail(-time.Second) // The border is dated a second before it is saved.
+	r.draw(1)
+	r.fail(time.Hour)
+	unprovableMs := r.stated("", fromMs).StateMs[api.StateUnprovable]
+	knowntest.Fails(t, "measured-under-an-old-border", func(t require.TestingT) { require.EqualValues(t, 2000, unprovableMs) })
+}
+
+func TestKnownAnExportLacksTheConfirmationThatEndedAnEarlierRejection(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.fail(time.Second)
+	require.Equal(t, api.Confirmed, r.check("a", honest))
+	r.fail(time.Second)
+	r.change("a", api.ServerChange{Labels: []string{"acme"}, Position: &api.Point{Lat: 39, Lon: -105}})
+	r.fail(time.Second)
+	require.Zero(t, r.stated("acme", fromMs).StateMs[api.StateOutside])
+	exported := r.exported()
+	knowntest.Fails(t, "export-lacks-what-is-counted", func(t require.TestingT) { require.NotEqual(t, []uint64{1}, exported) })
+}
