@@ -52,7 +52,7 @@ func (s *server) tenure() tenure {
 func (t tenure) spans(seq uint64) bool { return t.after < seq && seq <= t.upTo }
 
 // has reports whether a verdict of its server's name is in it. Of an earlier enrolment only a REJECTED can count. That counts by the
-// interval that the server had then, which is looked up only if it may have been longer.
+// interval that the server had then. It is always looked up for an earlier enrolment, which may be another customer's machine.
 func (t tenure) has(c *check, intervalAt func(*check) (ms int64, _ error)) (bool, error) {
 	own := c.context == t.context
 	switch {
@@ -60,7 +60,7 @@ func (t tenure) has(c *check, intervalAt func(*check) (ms int64, _ error)) (bool
 		return t.spans(c.seq), nil
 	case t.ended.Number != 0 && c.seq > t.ended.Seq, !own && (!c.rejected || c.region != t.region):
 		return false, nil
-	case t.start.follows(c, t.start.intervalMs):
+	case own && t.start.follows(c, t.start.intervalMs), t.start.follows(c, api.MinInterval.Milliseconds()):
 		return true, nil
 	case !c.rejected, own && t.start.shortenedMs < c.atMs-lateMs, !t.start.follows(c, api.MaxInterval.Milliseconds()):
 		return false, nil
@@ -112,34 +112,52 @@ func (all tenures) have(c *check, intervalAt func(*check) (ms int64, _ error)) (
 	return false, nil
 }
 
-// formerIntervals returns a function that finds the interval of the former version under which a verdict was saved. It reads each
-// name's versions once, and is safe for concurrent use.
-func (s *Service) formerIntervals(ctx context.Context, tenant string) func(*check) (ms int64, _ error) {
-	type interval struct {
-		after uint64
-		ms    int64
-	}
-	var mu sync.Mutex
-	byName := map[string][]interval{}
-	return func(c *check) (ms int64, _ error) {
-		mu.Lock()
-		defer mu.Unlock()
-		all, known := byName[c.subject]
-		if !known {
-			err := s.eachFormerNamed(ctx, tenant, c.subject, func(former *server) {
-				all = append(all, interval{former.Began.Seq, former.Interval().Milliseconds()})
-			})
-			if err != nil {
-				return 0, err
-			}
-			byName[c.subject] = all
+// A formerInterval is that of a former version, which began after a verdict's number.
+type formerInterval struct {
+	after uint64
+	ms    int64
+}
+
+func intervalOf(former *server) formerInterval {
+	return formerInterval{former.Began.Seq, former.Interval().Milliseconds()}
+}
+
+// formerIntervals returns a function that finds the interval of the former version under which a verdict of some tenures' servers
+// was saved. It is safe for concurrent use. The index can lack a whole list of versions, so those are read once for all names.
+func (s *Service) formerIntervals(ctx context.Context, tenant string, of tenures) func(*check) (ms int64, _ error) {
+	unindexed := map[string][]formerInterval{}
+	readUnindexed := sync.OnceValues(func() (cursor string, err error) {
+		if err := s.index(ctx, tenant); err != nil {
+			return "", err
 		}
+		if cursor, err = formerByName.Cursor(ctx, s.Catalog, tenant); err != nil {
+			return "", err
+		}
+		return cursor, formerServers.Each(ctx, s.Catalog, cursor, scoped(tenant, ledger.LastKey), func(_ string, former *server) {
+			if of[former.Name] != nil {
+				unindexed[former.Name] = append(unindexed[former.Name], intervalOf(former))
+			}
+		})
+	})
+	var byName sync.Map // name to a function that reads its intervals once
+	return func(c *check) (ms int64, _ error) {
+		read, _ := byName.LoadOrStore(c.subject, sync.OnceValues(func() (all []formerInterval, _ error) {
+			cursor, err := readUnindexed()
+			if err != nil {
+				return nil, err
+			}
+			err = formerByName.EachBefore(ctx, s.Catalog, tenant, entry.SubjectHash(tenant, c.subject), cursor, func(_ string, former *server) {
+				all = append(all, intervalOf(former))
+			})
+			return append(all, unindexed[c.subject]...), err
+		}))
+		all, err := read.(func() ([]formerInterval, error))()
 		for _, each := range all {
 			if each.after < c.seq {
 				ms = each.ms
 			}
 		}
-		return ms, nil
+		return ms, err
 	}
 }
 
@@ -195,7 +213,7 @@ func (s *Service) HasLabel(ctx context.Context, saved ledger.Saved, label string
 	if enrolled {
 		all.add(current, label)
 	}
-	return all.have(c, s.formerIntervals(ctx, saved.Tenant))
+	return all.have(c, s.formerIntervals(ctx, saved.Tenant, all))
 }
 
 // Labelled returns the names of the servers that have had a label since a date, and HasLabel for the verdicts saved from then until the call.
@@ -213,7 +231,7 @@ func (s *Service) Labelled(ctx context.Context, tenant, label string, fromMs int
 	for _, current := range servers.All(snapshot, scoped(tenant, "")) {
 		all.add(current, label)
 	}
-	intervalAt := s.formerIntervals(ctx, tenant)
+	intervalAt := s.formerIntervals(ctx, tenant, all)
 	return slices.Collect(maps.Keys(all)), func(saved ledger.Saved) (bool, error) {
 		c, err := checkOf(saved, timeline)
 		if c == nil {
