@@ -257,13 +257,16 @@ func TestOutagesInARowFlagNoAgentThatCanHaveSleptBetweenThem(t *testing.T) {
 }
 
 func TestVagueRejectionsUnderManyBordersDoNotPushOutASharpOne(t *testing.T) {
-	r := rejectedInCasper(newRig(t))
-	for wider := range 2 * state.MostRejections {
-		r.serve(5 * time.Second)
-		r.draw(1 + wider)
-		require.Equal(t, api.Rejected, r.check("a", attempt{at: casper.at, access: 1200 * time.Microsecond, terms: r.asked("a")}))
+	for _, wait := range []time.Duration{0, state.Patience * interval} { // It is kept anyway while a statement counts it.
+		r := rejectedInCasper(newRig(t))
+		r.serve(wait)
+		for wider := range 2 * state.MostRejections {
+			r.serve(5 * time.Second)
+			r.draw(1 + wider)
+			require.Equal(t, api.Rejected, r.check("a", attempt{at: casper.at, access: 1200 * time.Microsecond, terms: r.asked("a")}))
+		}
+		assert.Equal(t, "outside", r.delayUnder(42))
 	}
-	assert.Equal(t, "outside", r.delayUnder(42))
 }
 
 func TestARemovalOfTheRegionThatWasNotDatedBlamesNoServer(t *testing.T) {
