@@ -9,8 +9,10 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -55,20 +57,83 @@ func TestASpareThatIsStoodDownDeletesItsCopy(t *testing.T) {
 	})
 }
 
-func TestASpareKeepsVerdictsThatARestoreHasLost(t *testing.T) {
+func TestASpareDeletesItsCopyUnderALeaderThatJoinedAfterIt(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
-		cluster, tape := ledgertest.Start(t, 3), vfs.NewMem()
-		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
-		require.NoError(t, err)
-		spare, restored := callOnSpare(t, cluster), cluster.Nodes[0]
-		ledgertest.PowerCut(100, cluster.Nodes[:3]...)
-		restored.Wipe()
-		_, err = restore(t, tape, restored)
-		require.NoError(t, err)
-		restored.Start()
+		cluster := ledgertest.Start(t, 3)
+		c, spare := cluster.Client(), callOnSpare(t, cluster)
+		require.NoError(t, c.RemoveMember(patient(t), spare.Name))
+		second := cluster.NewSpare()
+		second.Start()
+		require.NoError(t, c.AddMember(patient(t), second.Name, second.Addr))
+		time.Sleep(mostLost)
+		require.NoError(t, cluster.NewClient(identity.Ledger).Prefer(patient(t), second.Name))
+		time.Sleep(2 * mostLost)
+		require.Equal(t, second.Name, cluster.Leader().Name)
+
 		spare.Start()
 		time.Sleep(mostLost)
+		require.Empty(t, filesWithForgotten(t, spare))
+		require.True(t, cluster.NewClient(identity.Coordinator).StoresNothing(patient(t), spare.Name))
+	})
+}
+
+func TestASpareWithHalfAPackDoesNotSayThatItStoresNothing(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		c, spare := cluster.Client(), callOnSpare(t, cluster)
+		require.NoError(t, c.RemoveMember(patient(t), spare.Name))
+		spare.Start()
+		time.Sleep(mostLost)
+		operator := cluster.NewClient(identity.Coordinator)
+		require.True(t, operator.StoresNothing(patient(t), spare.Name))
+
+		packs := spare.Disk.PathJoin(ledgertest.Dir, store.PacksDir)
+		require.NoError(t, disklog.MakeDir(spare.Disk, packs))
+		require.NoError(t, disklog.WriteFile(spare.Disk, spare.Disk.PathJoin(packs, "half"), []byte(forgotten)))
+		require.False(t, operator.StoresNothing(patient(t), spare.Name))
+		time.Sleep(mostLost)
+		require.Empty(t, filesWithForgotten(t, spare))
+	})
+}
+
+// restoreBesideASpare returns a running spare whose copy is from before the restore. So many changes of members are lost too.
+func restoreBesideASpare(t *testing.T, cluster *ledgertest.Cluster, lostChanges int) *ledgertest.Node {
+	t.Helper()
+	tape := vfs.NewMem()
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	for range lostChanges / 2 {
+		n := cluster.NewNode()
+		require.NoError(t, cluster.Client().AddMember(patient(t), n.Name, n.Addr))
+		require.NoError(t, cluster.Client().RemoveMember(patient(t), n.Name))
+	}
+	spare, restored := callOnSpare(t, cluster), cluster.Nodes[0]
+	ledgertest.PowerCut(100, cluster.Nodes[:3]...)
+	restored.Wipe()
+	_, err = restore(t, tape, restored)
+	require.NoError(t, err)
+	restored.Start()
+	spare.Start()
+	time.Sleep(mostLost)
+	return spare
+}
+
+func TestASpareKeepsVerdictsThatARestoreHasLost(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		spare := restoreBesideASpare(t, cluster, 0)
 		require.NotEmpty(t, filesWithForgotten(t, spare))
 		require.False(t, cluster.NewClient(identity.Coordinator).StoresNothing(patient(t), spare.Name))
+	})
+}
+
+func TestASpareThatAnOperatorHasEmptiedAfterARestoreStoresNothing(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		spare := restoreBesideASpare(t, cluster, 4)
+		spare.Wipe()
+		spare.Start()
+		time.Sleep(mostLost)
+		require.True(t, cluster.NewClient(identity.Coordinator).StoresNothing(patient(t), spare.Name))
 	})
 }

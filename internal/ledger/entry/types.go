@@ -224,7 +224,7 @@ type Member struct {
 	HalfForced bool `json:"half_forced,omitzero"`
 	// StandsBy says that it is a spare which no ledger has called on, and so can only guess at the members.
 	StandsBy bool `json:"stands_by,omitzero"`
-	// Emptied says that it is a spare which was taken out of the ledger again, and has deleted its copy.
+	// Emptied says that it is a spare whose data folder has nothing of a ledger.
 	Emptied bool `json:"emptied,omitzero"`
 	// Packed is the last entry that has left its log.
 	Packed uint64 `json:"packed,omitzero"`

@@ -98,7 +98,8 @@ type Replica struct {
 	measured measurements
 	twins    twins.Watch
 	forks    forks
-	spare    spareCopy
+	// calledIn is the last version of the membership that a peer was heard to list this replica in.
+	calledIn atomic.Uint64
 	// revoked is what Config.Revoked last returned. It is nil until the data folder has been read.
 	revoked atomic.Pointer[map[string]bool]
 	// opened says that an engine has taken the data folder for this replica's. It belongs to supervise.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -104,6 +105,22 @@ func (s *Store) OnlyOf(history entry.History) bool {
 	}
 	applied := s.Applied()
 	return err == nil && !slices.ContainsFunc(names, ofAnother) && (applied.Index == 0 || applied.History == history)
+}
+
+// HoldsNothing reports whether the data folder is known to have no entry, pack or row, not even in a damaged or half-copied file.
+func (s *Store) HoldsNothing() bool {
+	if last, _ := s.LastIndex(); last > 0 || s.gap != nil { // It never fails.
+		return false
+	}
+	for _, folder := range []string{PacksDir, partsDir} {
+		if names, err := s.opts.FS.List(s.path(folder)); len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false
+		}
+	}
+	names, err := s.opts.FS.List(s.opts.Dir)
+	movedAside := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })
+	segments, unlisted := s.log.Aside()
+	return errors.Join(err, unlisted) == nil && !movedAside && len(segments) == 0
 }
 
 // Empty deletes what a data folder that is not open has of a history.
