@@ -64,7 +64,8 @@ func (b *bucket) requireOneOfTwo(ctx context.Context) error {
 
 // putOverlapping makes an object, and replaces it twice on the same condition. The slow put's body waits for the quick one's answer.
 func (b *bucket) putOverlapping(ctx context.Context, name string) (slow, quick error) {
-	if err := pack.PutObject(ctx, b, name, []byte(probeContent)); err != nil {
+	// Without a condition, a try at this that landed late would bring the first tag back, and a sound store would take both.
+	if _, err := b.put(ctx, name, strings.NewReader(probeContent), int64(len(probeContent)), ifAbsent()); err != nil && !unmet(err) {
 		return err, nil
 	}
 	first, err := b.current(name).stat(ctx)

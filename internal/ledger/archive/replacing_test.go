@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"io"
 	"net/http"
 	"path"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +65,40 @@ func TestAStoreThatJudgesAConditionAsAPutBeginsGetsNoPackSliceOrShard(t *testing
 		require.ErrorIs(t, a.Put(t.Context(), name, strings.NewReader("x"), 1), errJudgesEarly)
 	}
 	require.NoError(t, a.Put(t.Context(), "backup-1", strings.NewReader("log"), 3), "the backup replaces nothing")
+}
+
+// A put that the store keeps waiting is sent again, and may still be carried out afterwards.
+func TestALateTryAtMakingTheProbeDoesNotGetASoundStoreRefused(t *testing.T) {
+	var mu sync.Mutex
+	var tag string // of the object that the two puts replace
+	var late func() bool
+	s := &fakeStore{objects: map[string][]string{}, versioned: true}
+	require.NoError(t, putPack(t, unprobed(t, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(path.Base(r.URL.Path), overlapPrefix) || r.Method == http.MethodDelete {
+			s.serve(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		mu.Lock()
+		defer mu.Unlock()
+		match, ifAbsent := r.Header.Get("If-Match"), r.Header.Get("If-None-Match") != ""
+		put := func() bool {
+			met := (match == "" || match == tag) && (!ifAbsent || tag == "")
+			if met {
+				tag = strconv.Quote(strconv.FormatInt(r.ContentLength, 10)) // As in S3, the same content has the same tag.
+			}
+			return met
+		}
+		switch {
+		case r.Method == http.MethodHead:
+			w.Header().Set("ETag", tag)
+			http.ServeContent(w, r, "", time.Now(), strings.NewReader(probeContent))
+		case !put():
+			w.WriteHeader(http.StatusPreconditionFailed)
+		case match == "":
+			late = put
+		default:
+			late()
+		}
+	})))
 }
