@@ -70,6 +70,9 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 		next.Scrape[series] = values
 		return next
 	}
+	// The backup catches up between its stalls, so only one scrape in three sees it late.
+	lateAtTimes := with("regioncheck_ledger_backup_age_seconds", strings.TrimSpace(strings.Repeat("20 0 0 ", 10)), 4)
+	lateAtTimes.Every = 15 * time.Second
 	const route = `regioncheck_verifier_route_failing{instance="c1",route="udp/ipv4",verifier="v1",cause=`
 	const rising, ending = "0+600x1500", "1x5 0x20"
 	alerttest.Check(t, "../../docs/operations-alerts.yml", healthy, map[string]alerttest.Case{
@@ -92,7 +95,7 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 		"RegioncheckPackLost":                  with("regioncheck_ledger_lost_packs", "1x10", 5),
 		"RegioncheckArchiveFailing":            with("regioncheck_ledger_archive_failing", "1x10", 5),
 		"RegioncheckArchiveLate":               with("regioncheck_ledger_archive_wait_seconds", "2000x10", 1),
-		"RegioncheckBackupLate":                with("regioncheck_ledger_backup_age_seconds", "20x10", 5),
+		"RegioncheckBackupLate":                lateAtTimes,
 		"RegioncheckPurgeLate":                 with("regioncheck_ledger_pending_removals", "1x1500", 24*60),
 		"RegioncheckStorageFailing":            appears(`regioncheck_ledger_storage_failures_total{instance="l1",work="pack"}`, rising, 35),
 		"RegioncheckVerifierStalling":          with("regioncheck_verifier_stalls_total", rising, 5),

@@ -2,6 +2,7 @@
 package alerttest
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -56,6 +57,8 @@ func (s Scrape) With(t *testing.T, pattern, values string) Scrape {
 type Case struct {
 	Scrape Scrape
 	After  time.Duration
+	// Every is the time between its values, if that is not a minute.
+	Every time.Duration
 }
 
 // Check fails unless each alert of the file has a case and fires in it, and does not fire by then on the healthy scrape.
@@ -68,7 +71,7 @@ func Check(t *testing.T, rulesFile string, healthy Scrape, cases map[string]Case
 	names := regexp.MustCompile(`\w+`).FindAllString(string(rules), -1)
 	var tests strings.Builder
 	play := func(alert string, c Case, firing int) {
-		fmt.Fprintf(&tests, "- name: %s\n  interval: 1m\n  input_series:\n", alert)
+		fmt.Fprintf(&tests, "- name: %s\n  interval: %.0fs\n  input_series:\n", alert, cmp.Or(c.Every, time.Minute).Seconds())
 		for series, values := range c.Scrape {
 			if name, _, _ := strings.Cut(series, "{"); slices.Contains(names, name) {
 				fmt.Fprintf(&tests, "  - {series: %q, values: %q}\n", series, values)
@@ -81,7 +84,7 @@ func Check(t *testing.T, rulesFile string, healthy Scrape, cases map[string]Case
 		c, ok := cases[found[1]]
 		require.True(t, ok, "the alert %s has no test", found[1])
 		play(found[1], c, 1)
-		play(found[1], Case{healthy, c.After}, 0)
+		play(found[1], Case{Scrape: healthy, After: c.After}, 0)
 	}
 	file := filepath.Join(t.TempDir(), "tests.yml")
 	require.NoError(t, os.WriteFile(file, fmt.Appendf(nil, "rule_files: [%q]\ntests:\n%s", rulesFile, &tests), 0o600))
