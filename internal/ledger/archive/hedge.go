@@ -114,8 +114,9 @@ func (h *hedger) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	kind := kindOf(request)
 	best := r.run(h.delay(kind))
-	// A request that ran out of time counts too. Otherwise tries that share a link which has become slow would all fail for ever.
-	if !best.inconclusive() || errors.Is(request.Context().Err(), context.DeadlineExceeded) {
+	// A large body that ran out of time counts too. Otherwise tries that share a link which has become slow would all fail for ever.
+	// A small one does not: the next would then not be sent again in time, and so would run out of time as well.
+	if !best.inconclusive() || kind.sizeBits > 0 && errors.Is(request.Context().Err(), context.DeadlineExceeded) {
 		h.note(kind, best.took)
 	}
 	return best.response, best.err

@@ -81,6 +81,23 @@ func TestASlowStoreIsSoonSentEachRequestOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestASmallRequestIsStillSentAgainAfterOneHasRunOutOfTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tries atomic.Int64
+		h := echoing(func() (time.Duration, int) {
+			if tries.Add(1) <= mostTries+1 {
+				return time.Hour, 0
+			}
+			return 0, http.StatusOK
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := h.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodPut, "/bucket/piece", strings.NewReader("content"))) //nolint:bodyclose // it has none
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		putThrough(t, h)
+	})
+}
+
 func TestAPutIsNotRefusedForAConflictWithItsOwnRepeat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var tries atomic.Int64
