@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -63,5 +65,24 @@ func TestPackingLeavesTheLastOfADisk(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.False(t, packed())
 		require.Contains(t, n.Log(), "no room for the pack")
+	})
+}
+
+func TestPackingStopsWaitingForTheBackupOnceTheDiskIsShort(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShipping(t, 1)
+		n := s.Nodes[0]
+		time.Sleep(mostLost)
+		s.archive.Fault.Store(new(func(context.Context) error { return errors.New("the bucket is down") }))
+		for range 3 * smallWindow / (1 << 10) {
+			large := proposal(s.Client(), "north", "ann")
+			large.Body = make([]byte, 1<<10)
+			save(t, s.Client(), large)
+		}
+		time.Sleep(3 * time.Second)
+		require.Zero(t, s.member().Packed)
+		setFree(200<<20, n)
+		time.Sleep(3 * time.Second)
+		require.NotZero(t, s.member().Packed)
 	})
 }

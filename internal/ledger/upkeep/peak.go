@@ -19,10 +19,15 @@ const (
 
 // overdue is how many packs' worth the log is beyond the size at which packing stops waiting for a peak to pass.
 func (p *Packer) overdue() float64 {
-	due := p.store.Backlog(1) - 1
 	if p.cfg.PackAtPeak {
-		return due
+		return p.store.Backlog(1) - 1
 	}
+	return p.pastWaiting()
+}
+
+// pastWaiting is how many packs' worth the log is beyond the size at which packing waits for nothing, or else below it.
+func (p *Packer) pastWaiting() float64 {
+	due := p.store.Backlog(1) - 1
 	roomLacked := roomPacks - float64(p.ledger.Space().Room)/float64(p.store.PackBytes())
 	return max(p.store.Backlog(peakWindows)-1, min(roomLacked, due))
 }

@@ -55,7 +55,7 @@ func (p *Packer) firstKept() uint64 {
 		w.epoch = applied.Epoch
 		w.since = time.Now()
 	}
-	if time.Since(w.since) > patience || p.store.Backlog(peakWindows) >= 1 {
+	if time.Since(w.since) > patience || p.pastWaiting() >= 0 {
 		return noEntry
 	}
 	return w.first
