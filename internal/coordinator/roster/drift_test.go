@@ -366,14 +366,17 @@ func TestAQueueThatGrowsOnSomeRoutesBlamesNoClock(t *testing.T) {
 
 func TestASlowClockIsFoundAsSoonThoughItsRouteChanges(t *testing.T) {
 	for _, calling := range []bool{false, true} { // With calls, the route is longer in both directions.
-		w := newWorld(t, 7, 2*ms)
-		w.calling = calling
-		w.blameNobody(time.Minute)
-		m := w.machines[0]
-		m.slow = 0.003
-		w.blameNobody(12 * time.Second)
-		m.path += 200 * ms
-		require.Less(t, w.until(18*time.Second, m.setAside), 18*time.Second, calling)
+		for _, farther := range []time.Duration{0, 150 * ms} { // On a short route a bracket soon proves the loss.
+			w := newWorld(t, 7, 2*ms)
+			w.calling = calling
+			m := w.machines[0]
+			m.path += farther
+			w.blameNobody(time.Minute)
+			m.slow = 0.003
+			w.blameNobody(12 * time.Second)
+			m.path += 200 * ms
+			require.Less(t, w.until(18*time.Second, m.setAside), 18*time.Second, "calling %v, %v farther", calling, farther)
+		}
 	}
 }
 
