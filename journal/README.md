@@ -289,3 +289,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Travel from every earlier place](travel-from-every-place.md)
 - [A cheater who checks again](checking-again.md)
 - [A store that answers before it syncs](unsynced-archive.md)
+- [New seeds, before 0.9.0](seeds-0.9.0.md)
