@@ -310,7 +310,7 @@ func TestAWriterOfTheBucketCannotHideAVerdictFromASearch(t *testing.T) {
 
 func TestASearchReportsAVerdictThatWasMadeToLookRedacted(t *testing.T) {
 	t.Parallel()
-	for _, active := range []version.Cluster{version.V3, version.Newest} { // Only the index can tell of the earlier packs.
+	for _, active := range []version.Cluster{version.V3, version.Floor, version.Newest} { // Only the index can tell of the earlier packs.
 		l := newIndexedAt(t, active)
 		l.fill(leastIndexed)
 		require.NoError(t, l.settle())
