@@ -229,3 +229,5 @@ In each, two disks of three were bad at once, and the third never had the entry.
 | A coordinator whose clock turns fast | The report may be in dispute, which gives retry-later | |
 | `TestNoRecoveryGivesARightBack` | Its set-up waits 5 s before the backup | A verifier that has yet to check in is no witness, which failed one run in 35 |
 | The guard for a leader that commits slowly | It has no planted bug | [A later rule](bugs/slow-disks-pass-for-hung.md#a-new-leader-that-never-commits) covers its test |
+| `TestABatchTakesTheTimeOfOneSync` | Version 4 takes two syncs, as before. Version 5 may take three or four | Three was the first guess. A note can wait for the one before it, which failed 5 runs of 200 |
+| `TestAParkedSaveIsInTheBacklogUntilItsClientCloses` | Its set-up has 0.7 s of backlog, where it had 0.5 | The save was sent before it could be parked, in 21 runs of 1,500. It now passes all 1,500 |

@@ -105,10 +105,11 @@ func TestNoCopyOutlivesAnErasure(t *testing.T) {
 	})
 }
 
-// A save waits for the batch before it, and then for its own. From cluster version 5 it also waits for the note of its commit.
+// A save waits for the batch before it, and then for its own. From cluster version 5 it also waits for the note of its commit,
+// and for the note before that if the two files' syncs are out of step.
 func TestABatchTakesTheTimeOfOneSync(t *testing.T) {
 	t.Parallel()
-	for at, syncs := range map[version.Cluster]float64{version.V4: 2, version.V5: 3} {
+	for at, syncs := range map[version.Cluster]struct{ least, most float64 }{version.V4: {2, 2}, version.V5: {3, 4}} {
 		simtest.Run(t, fmt.Sprint("version ", at), func(t *testing.T) {
 			const sync = 100 * time.Millisecond
 			cluster := ledgertest.StartAt(t, 3, at)
@@ -116,7 +117,9 @@ func TestABatchTakesTheTimeOfOneSync(t *testing.T) {
 				slowSyncs(n, sync)
 				n.CredentialsSync.Store(int64(sync))
 			}
-			require.InDelta(t, syncs, float64(longestSave(t, cluster, 2*time.Second))/float64(sync), 0.3)
+			took := float64(longestSave(t, cluster, 2*time.Second)) / float64(sync)
+			require.GreaterOrEqual(t, took, syncs.least-0.3)
+			require.LessOrEqual(t, took, syncs.most+0.3)
 		})
 	}
 }

@@ -107,7 +107,7 @@ func TestASaveIsSentWhenItsCallerReturns(t *testing.T) {
 func TestAParkedSaveIsInTheBacklogUntilItsClientCloses(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		client, newSave := behindNarrowLink(t)
-		for range narrowRate / 2 {
+		for range narrowRate * 7 / 10 { // With less, the window sometimes has room for the next save before that is parked.
 			newSave()()
 		}
 		left, done := time.Now().Add(time.Second/2), make(chan error, 1)
