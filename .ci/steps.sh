@@ -116,11 +116,12 @@ table_of_times() {
 
 report() {
 	local name
+	table_of_times | tee $logs/times.txt
+	# The failures come last, since some systems keep only the end of the output.
 	for name in "${failed[@]}"; do
 		echo "== $name FAILED. Its output is in $logs/$name.log, and its files are in $scratch/$name."
-		grep -E -m 20 '^(--- FAIL|FAIL|panic:|WARNING: DATA RACE)' "$logs/$name.log" || tail -n 20 "$logs/$name.log"
+		grep -E -m 4 -A 2 '^(--- FAIL|FAIL|panic:|WARNING: DATA RACE)' "$logs/$name.log" | cut -c -300 | grep . || tail -n 12 "$logs/$name.log"
 	done
-	table_of_times | tee $logs/times.txt
 	echo "steps: $((${#ended[@]} - ${#failed[@]})) passed, ${#failed[@]} failed"
 	[ ${#failed[@]} = 0 ]
 }

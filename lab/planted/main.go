@@ -1,7 +1,7 @@
 // Command planted shows that the tests hold the product's guards. It plants each bug that is listed in
 // lab/planted/bugs, and fails unless the named test catches it. The tree is not changed: Go builds with an overlay.
 //
-//	go run ./lab/planted [-jobs 4] [-only TEXT] [FILE...]
+//	go run ./lab/planted [-jobs 4] [-only TEXT] [-repeat 10s] [FILE...]
 //
 // Run it in the repository's root. A list has a paragraph for each bug:
 //
@@ -38,6 +38,7 @@ func main() {
 	log.SetFlags(0)
 	jobs := flag.Int("jobs", runtime.NumCPU(), "how many bugs to try at once")
 	only := flag.String("only", "", "try only the bugs whose description has this `text`")
+	repeat := flag.Duration("repeat", 0, "try each bug again for this long, to find tests that pass or catch it only by chance")
 	compile := flag.Bool("compile", false, "only fill Go's build cache, and run no test")
 	flag.Parse()
 	lists := flag.Args()
@@ -58,7 +59,7 @@ func main() {
 	}
 	t, err := buildAll(bugs, dir)
 	if err == nil && !*compile {
-		err = tryAll(t, bugs, *jobs)
+		err = tryAll(t, bugs, *jobs, *repeat)
 	}
 	if err := errors.Join(err, os.RemoveAll(dir)); err != nil {
 		log.Fatal(err)
@@ -85,7 +86,10 @@ func buildAll(bugs []bug, dir string) (*tester, error) {
 	return &tester{shared: shared, own: own}, nil
 }
 
-func tryAll(t *tester, bugs []bug, jobs int) error {
+// mostTries ends the repeats of a quick test early.
+const mostTries = 20
+
+func tryAll(t *tester, bugs []bug, jobs int, repeat time.Duration) error {
 	var tries errgroup.Group
 	tries.SetLimit(jobs)
 	var failed atomic.Int64
@@ -93,6 +97,9 @@ func tryAll(t *tester, bugs []bug, jobs int) error {
 		tries.Go(func() error {
 			began := time.Now()
 			caughtBy, err := t.try(b)
+			for tried := 1; err == nil && tried < mostTries && time.Since(began) < repeat; tried++ {
+				err = t.tryAgain(b)
+			}
 			if err != nil {
 				failed.Add(1)
 				fmt.Printf("FAILED  %s\n        %v\n", b.description, err)

@@ -40,6 +40,13 @@ func (t *tester) try(b bug) (string, error) {
 	return failed, nil
 }
 
+// tryAgain is try with a new run of the test with no bug planted.
+func (t *tester) tryAgain(b bug) error {
+	t.clean.Delete(b.test)
+	_, err := t.try(b)
+	return err
+}
+
 // run runs the test with one bug turned on, or with none if the number is 0.
 func (t test) run(b *build, number int) (string, error) {
 	arguments := []string{"-test.v", "-test.failfast", "-test.timeout=3m"}
