@@ -26,12 +26,14 @@ const (
 	Sign   Stage = "sign"   // signing and sending verdicts
 	Gather Stage = "gather" // the leader's wait for other saves
 	Commit Stage = "commit" // from proposing an entry until it is applied
+	Quorum Stage = "quorum" // the first part of that: until a majority has the entry
+	Attest Stage = "attest" // a reply's wait until a majority has noted its commit
 	Sync   Stage = "sync"   // writing and syncing entries, in any replica
 	Apply  Stage = "apply"  // applying entries, in any replica
 )
 
 // All lists the stages in the order that a check meets them.
-var All = []Stage{Ask, Queue, Open, Judge, Call, Save, Gather, Commit, Sync, Apply, Sign}
+var All = []Stage{Ask, Queue, Open, Judge, Call, Save, Gather, Commit, Quorum, Sync, Apply, Attest, Sign}
 
 // Timer is safe for concurrent use.
 type Timer struct{ histogram *prometheus.HistogramVec }
@@ -39,7 +41,7 @@ type Timer struct{ histogram *prometheus.HistogramVec }
 // New registers the histogram.
 func New(registerer prometheus.Registerer) Timer {
 	return Timer{promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
-		Name: Metric, Help: "Time that a check spends in each stage. Sync and apply count once for each batch.",
+		Name: Metric, Help: "Time that a check spends in each stage. Sync, apply and attest count once for each batch.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, math.Sqrt2, 27),
 	}, []string{"stage"})}
 }

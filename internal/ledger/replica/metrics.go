@@ -3,11 +3,13 @@ package replica
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"regioncheck/internal/base/stages"
+	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/wire"
 )
@@ -18,6 +20,7 @@ type metrics struct {
 	first, repeated, expired     prometheus.Counter
 	elections, failures, damaged prometheus.Counter
 	epochs, moves                prometheus.Counter
+	turns, loggedRepeatBytes     prometheus.Counter
 	syncs, commits               prometheus.Histogram
 	chores                       *prometheus.CounterVec
 	stages                       stages.Timer
@@ -96,13 +99,15 @@ func newMetrics(r *Replica) *metrics {
 			Name: metricPrefix + "storage_failures_total", Help: "Failed tries to pack, archive, scrub, purge, or catch up from a snapshot.",
 		}, []string{"work"}),
 		first: saves.WithLabelValues("first"), repeated: saves.WithLabelValues("repeated"), expired: saves.WithLabelValues("expired"),
-		elections: counter("elections_won_total", "Times that this replica became the leader."),
-		epochs:    counter("epochs_started_total", "Epochs that this replica started. Each expires every open challenge."),
-		moves:     counter("lead_moves_total", "Times that this replica handed the lead to a quicker or a preferred one, or for a job that it could not do."),
-		failures:  counter("disk_failures_total", "Times that the data folder stopped working."),
-		damaged:   counter("damaged_entries_total", "Tries at repairing an entry of the log that failed its checksum."),
-		syncs:     seconds("sync_seconds", "Time to write and sync entries."),
-		commits:   seconds("commit_seconds", "Time from taking a batch of saves to applying it."),
+		elections:         counter("elections_won_total", "Times that this replica became the leader."),
+		epochs:            counter("epochs_started_total", "Epochs that this replica started. Each expires every open challenge."),
+		moves:             counter("lead_moves_total", "Times that this replica handed the lead to a quicker or a preferred one, or for a job that it could not do."),
+		failures:          counter("disk_failures_total", "Times that the data folder stopped working."),
+		damaged:           counter("damaged_entries_total", "Tries at repairing an entry of the log that failed its checksum."),
+		turns:             counter("turn_seconds_total", "Time spent on replication's decisions, which are made one at a time."),
+		loggedRepeatBytes: counter("logged_repeat_bytes_total", "About how much of the applied log was saves whose challenges already had verdicts."),
+		syncs:             seconds("sync_seconds", "Time to write and sync entries."),
+		commits:           seconds("commit_seconds", "Time from taking a batch of saves to applying it."),
 	}
 }
 
@@ -121,4 +126,30 @@ func (m *metrics) count(results []entry.Result) {
 	m.first.Add(first)
 	m.repeated.Add(repeated)
 	m.expired.Add(expired)
+}
+
+func (m *metrics) countTurn(began time.Time) { m.turns.Add(time.Since(began).Seconds()) }
+
+// countLogged takes the results of an applied entry of that size. It charges each of them an equal part.
+func (m *metrics) countLogged(results []entry.Result, bytes int) {
+	repeats := 0
+	for i := range results {
+		if r := &results[i]; !r.Saved.First && r.Err == nil {
+			repeats++
+		}
+	}
+	if repeats > 0 {
+		m.loggedRepeatBytes.Add(float64(bytes * repeats / len(results)))
+	}
+}
+
+// timeQuorums notes that this leader's saves in those entries have reached a majority. It runs in the node's turn.
+func (e *engine) timeQuorums(applies []consensus.Apply) {
+	for _, a := range applies {
+		for _, committed := range a.Entries {
+			if p := e.proposals.proposed[entry.Position{Term: committed.GetTerm(), Index: committed.GetIndex()}]; p != nil {
+				e.metrics.stages.Done(stages.Quorum, p.proposedAt, p.count)
+			}
+		}
+	}
 }
