@@ -1,6 +1,7 @@
 package herd
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -34,10 +35,11 @@ func Command() *cobra.Command {
 		Short: "Play the ledger's part of a scenario, with no verifiers",
 		Long: `Play a scenario's rates, zones and faults on real replicas, through the coordinators'
 own ledger client and admission. The scenario is herd unless another is named. It
-prints the checks missed, the time to catch up, and each replica's CPU and bytes for
-each save. It fails unless every verdict that was returned is read back.`,
+prints the checks missed, where saves wait, how far each replica is behind, and its CPU
+and bytes for each save. It fails unless every verdict that was returned is read back.`,
 		Example: `  regionlab herd --scale 0.25 --program dist/releases/0.7.0 --program bin/regioncheck --rounds 3
-  regionlab herd --scale 2 --no-faults --seconds 40`,
+  regionlab herd --scale 2 --no-faults --seconds 40
+  regionlab herd many-tenants --short --scale 0.25 --hedge-share 0.25`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var turns rig.Turns
@@ -186,7 +188,14 @@ func planFlags(flags *pflag.FlagSet) func(args []string) (*plan, error) {
 	scale := flags.Float64("scale", 1, "multiply every rate")
 	seconds := flags.Float64("seconds", 0, fmt.Sprintf("play this long (default: the scenario's time, and until %d s after its last fault)", afterFaults))
 	calm := flags.Bool("no-faults", false, "leave out the scenario's faults")
+	short := flags.Bool("short", false, fmt.Sprintf("leap to the peak at %d s, play the first fault from %d to %d s, and end at %d s", leapAt, lossAt, returnAt, shortEnd))
+	coordinators := flags.Int("coordinators", 0, "play so many (default: the scenario's)")
+	share := flags.Float64("hedge-share", 0, "send this share of the late saves to a second coordinator, in place of the client's own rule")
+	after := flags.Duration("hedge-after", leastHedgeDelay, "how late that is, with --hedge-share")
 	return func(args []string) (*plan, error) {
+		if !(*share >= 0 && *share <= 1) {
+			return nil, errors.New("--hedge-share must be from 0 to 1")
+		}
 		s, err := scenario.Load(append(args, "herd")[0])
 		if err != nil {
 			return nil, err
@@ -194,9 +203,13 @@ func planFlags(flags *pflag.FlagSet) func(args []string) (*plan, error) {
 		if *calm {
 			s.Faults = nil
 		}
+		if *short {
+			shorten(s)
+		}
+		s.Coordinators = cmp.Or(*coordinators, s.Coordinators)
 		length := s.Seconds
 		for _, f := range s.Faults {
-			if f.For > 0 {
+			if f.For > 0 && !*short {
 				length = max(length, s.End(f)+afterFaults)
 			}
 		}
@@ -206,7 +219,7 @@ func planFlags(flags *pflag.FlagSet) func(args []string) (*plan, error) {
 		if err := s.SetSeconds(length); err != nil {
 			return nil, err
 		}
-		return newPlan(s, *scale)
+		return newPlan(s, *scale, hedgeRule{Share: *share, After: after.Seconds()})
 	}
 }
 

@@ -52,9 +52,11 @@ func requireWholeRun(t *testing.T, out string) {
 }
 
 func TestAZoneIsLostOnOneMachine(t *testing.T) {
-	out, err := execute(t.Context(), smallHerd(t), "--seconds", "4", "--program", labtest.Program(t, "regioncheck"), "--data", t.TempDir())
+	out, err := execute(t.Context(), smallHerd(t), "--seconds", "4", "--hedge-share", "1", "--hedge-after", "0s",
+		"--program", labtest.Program(t, "regioncheck"), "--data", t.TempDir())
 	require.NoError(t, err, out)
 	requireWholeRun(t, out)
+	assert.Positive(t, rig.Numbers(out)[0]["duplicates"], "saves are hedged at once\n%s", out)
 }
 
 func TestPartsPlayOnePlan(t *testing.T) {
@@ -136,4 +138,51 @@ func TestCatchingUpNeedsEveryReplica(t *testing.T) {
 	assert.EqualValues(t, 4, took)
 	_, ok = caughtUp(looks[:4], 1)
 	assert.False(t, ok)
+}
+
+func TestHedgesHaveABudgetUnlessTheyWin(t *testing.T) {
+	var h hedger
+	assert.False(t, h.allows(leastHedgeDelay-1))
+	for range hedgeBurst {
+		require.True(t, h.allows(leastHedgeDelay))
+	}
+	assert.False(t, h.allows(time.Second))
+	for range answersPerHedge {
+		h.answered(time.Millisecond)
+	}
+	assert.True(t, h.allows(time.Second))
+	assert.False(t, h.allows(time.Second))
+	h.overtaken = slowAfter
+	assert.True(t, h.allows(time.Second))
+}
+
+func TestALagIsTheAgeOfTheFirstVerdictThatIsLacked(t *testing.T) {
+	// The leader saves 1,000 a second. One follower stands still from 1 s until 3 s.
+	replicas := map[string][]sample{}
+	for at := time.Duration(0); at <= 4*time.Second; at += lookEvery {
+		has := float64(at.Milliseconds())
+		replicas["leader"] = append(replicas["leader"], sample{at, figures{seriesVerdicts: has}})
+		if at > time.Second && at <= 3*time.Second {
+			has = 1100
+		}
+		replicas["follower"] = append(replicas["follower"], sample{at, figures{seriesVerdicts: has}})
+	}
+	behind, whole := lags(replicas), phase{from: 0, to: 5}
+	assert.Zero(t, worstLagMs(behind["leader"], whole))
+	assert.InDelta(t, 1900, worstLagMs(behind["follower"], whole), 1)
+	assert.Equal(t, 1750*time.Millisecond, longestFarBehind(behind, whole))
+	assert.Zero(t, longestFarBehind(behind, phase{from: 0, to: 1}))
+}
+
+func TestAStageIsTheLeadersAndIsBlankIfTheReleaseLacksIt(t *testing.T) {
+	read := func(at time.Duration, leads int, sum float64, count int) sample {
+		return sample{at, readFigures(fmt.Appendf(nil, "regioncheck_%s %d\nregioncheck_%s %g\nregioncheck_%s %d\n",
+			seriesLeader, leads, stageSum("sync"), sum, stageCount("sync"), count))}
+	}
+	leader := leadersGrowth(map[string][]sample{
+		"a": {read(0, 1, 1, 100), read(lookEvery, 1, 1.02, 110)},
+		"b": {read(0, 0, 1, 100), read(lookEvery, 0, 9, 110)},
+	}, phase{from: 0, to: 1})
+	assert.Equal(t, "2.0", figure(leader.meanMs("sync"), 1))
+	assert.Equal(t, "-", figure(leader.meanMs("attest"), 1))
 }

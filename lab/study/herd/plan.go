@@ -25,6 +25,7 @@ const failover, comeback = 200 * time.Millisecond, 3 * time.Second
 type plan struct {
 	Scenario *scenario.Scenario `json:"scenario"`
 	Scale    float64            `json:"scale"`
+	Hedges   hedgeRule          `json:"hedges"`
 	// Layout's last node is the steward: the one coordinator that really runs, since only that founds the catalog and
 	// gives the backup its key. It gets no checks. The driver plays the other coordinators.
 	Layout   cluster.Layout        `json:"layout"`
@@ -35,7 +36,7 @@ type plan struct {
 }
 
 // newPlan keeps the faults that hit replicas or zones.
-func newPlan(s *scenario.Scenario, scale float64) (*plan, error) {
+func newPlan(s *scenario.Scenario, scale float64, hedges hedgeRule) (*plan, error) {
 	if !(scale > 0) {
 		return nil, errors.New("--scale must be above 0")
 	}
@@ -49,7 +50,7 @@ func newPlan(s *scenario.Scenario, scale float64) (*plan, error) {
 	if s.Coordinators < len(s.Zones) {
 		return nil, errors.New("each zone needs a coordinator")
 	}
-	p := &plan{Scenario: s, Scale: scale, Layout: cluster.NewLayout(nil, s.Coordinators+1, s.Replicas)}
+	p := &plan{Scenario: s, Scale: scale, Hedges: hedges, Layout: cluster.NewLayout(nil, s.Coordinators+1, s.Replicas)}
 	p.Layout.Deal(s.Zones, 0)
 	for _, f := range s.Faults {
 		p.Layout.Allow(f.Do, scenario.Replica)
@@ -65,6 +66,24 @@ func newPlan(s *scenario.Scenario, scale float64) (*plan, error) {
 		p.steward().Zone = s.Zones[spared].Name
 	}
 	return p, faults.Check(s, p.Layout)
+}
+
+// A short run leaps to its peak from leapAt, loses a zone from lossAt until returnAt, and ends at shortEnd.
+const leapAt, lossAt, returnAt, shortEnd = 8, 14, 22, 47
+
+// shorten keeps each stream's peak and the first fault, and puts them on the times of a short run.
+func shorten(s *scenario.Scenario) {
+	for i, stream := range s.Load {
+		peak := 0.0
+		for _, point := range stream.Rate {
+			peak = max(peak, point[1])
+		}
+		s.Load[i].Rate = scenario.Rate{{0, 0.05 * peak}, {3, 0.45 * peak}, {leapAt, 0.45 * peak}, {leapAt + 2, peak}}
+	}
+	s.Seconds, s.Faults = shortEnd, s.Faults[:min(1, len(s.Faults))]
+	for i := range s.Faults {
+		s.Faults[i].At, s.Faults[i].For = lossAt, returnAt-lossAt
+	}
 }
 
 func (p *plan) steward() *cluster.Node { return &p.Layout[len(p.Layout)-1] }

@@ -21,25 +21,33 @@ type phase struct {
 	from, to int
 }
 
+func (p phase) has(at time.Duration) bool {
+	return p.from <= int(at/time.Second) && int(at/time.Second) < p.to
+}
+
 // A summary is all hosts' accounts together.
 type summary struct {
 	*plan
 	account
 	replicas []string
+	lags     map[string][]lag
 }
 
 func summarise(p *plan, accounts []account) *summary {
 	s := &summary{plan: p, replicas: p.Layout.Of(scenario.Replica).Names()}
 	s.account = account{Tally: newTally(p.length()), Costs: map[string][]cost{}, Packing: map[string]report.PackingSample{}}
+	s.Stolen, s.Samples = map[string]float64{}, map[string][]sample{}
 	for _, a := range accounts {
 		s.Tally.merge(&a.Tally)
 		maps.Copy(s.Costs, a.Costs)
 		maps.Copy(s.Packing, a.Packing)
 		s.Found += a.Found
 		s.Wrong = strings.TrimSpace(s.Wrong + " " + a.Wrong)
-		s.StolenPercent = max(s.StolenPercent, a.StolenPercent)
+		maps.Copy(s.Stolen, a.Stolen)
+		maps.Copy(s.Samples, a.Samples)
 		s.Looks = append(s.Looks, a.Looks...)
 	}
+	s.lags = lags(s.Samples)
 	return s
 }
 
@@ -68,7 +76,7 @@ func (s *summary) each(process string, p phase) (micros, bytes float64) {
 	return rig.Each(to.CPU-from.CPU, saves), float64(to.Sent-from.Sent) / float64(max(1, saves))
 }
 
-// print writes a table of the seconds, and one of the phases.
+// print writes tables of the seconds and of the phases, and then the marks.
 func (s *summary) print(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer func() { _ = table.Flush() }()
@@ -84,17 +92,15 @@ func (s *summary) print(out io.Writer) {
 		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%d\t%s\t%s\n", i, c.Asked, c.Refused, c.Saved, c.Asked-c.InTime,
 			c.waitMs(0.5), c.waitMs(0.99), l.Leader, l.Most-l.Least, strings.Join(cores, " "), strings.Join(out, " "))
 	}
+	fmt.Fprintln(table)
+	s.printWaits(table, s.eachSecond())
 	fmt.Fprintln(table, "\nPhase\tseconds\tasked a second\tsaved a second\tmissed in a million\tp99 ms\tlongest ms")
 	for _, p := range s.phases() {
 		c, length := s.Tally.sum(p.from, p.to), p.to-p.from
 		fmt.Fprintf(table, "%s\t%d to %d\t%d\t%d\t%d\t%d\t%d\n", p.name, p.from, p.to, c.Asked/length, c.Saved/length, c.missedPerMillion(), c.waitMs(0.99), c.waitMs(1))
 	}
 	s.printCosts(table)
-	fmt.Fprintln(table)
-	for _, problem := range slices.Sorted(maps.Keys(s.Tally.Problems)) {
-		fmt.Fprintf(table, "%d %s\n", s.Tally.Problems[problem], problem)
-	}
-	fmt.Fprintf(table, "%d of %d verdicts were read back as they had been returned.\n", s.Found, s.Tally.sum(0, len(s.Tally.Seconds)).Saved)
+	s.printMarks(table)
 }
 
 func (s *summary) printCosts(table io.Writer) {
@@ -131,7 +137,7 @@ func (s *summary) lookBefore(at time.Duration) (last look) {
 
 // result has the figures that the marks are set in. Rates and costs are those before the faults.
 func (s *summary) result() rig.Result {
-	all, calm := s.Tally.sum(0, s.whole().to), s.calm()
+	all, calm := s.Tally.sum(0, len(s.Tally.Seconds)), s.calm()
 	var cpu, mostCPU, mostBytes float64
 	for _, name := range s.replicas {
 		micros, bytes := s.each(name, calm)
@@ -140,7 +146,8 @@ func (s *summary) result() rig.Result {
 		mostBytes = max(mostBytes, bytes)
 	}
 	line := fmt.Sprintf("checks=%d missed_per_million=%d longest_ms=%d saved_per_s=%d most_bytes_out=%.0f replicas_us=%.1f busiest_replica_us=%.1f read_back=%d stolen_percent=%.0f",
-		all.Asked, all.missedPerMillion(), all.waitMs(1), s.Tally.sum(calm.from, calm.to).Saved/max(1, calm.to-calm.from), mostBytes, cpu, mostCPU, s.Found, s.StolenPercent)
+		all.Asked, all.missedPerMillion(), all.waitMs(1), s.Tally.sum(calm.from, calm.to).Saved/max(1, calm.to-calm.from), mostBytes, cpu, mostCPU, s.Found, slices.Max(slices.Collect(maps.Values(s.Stolen))))
+	line += fmt.Sprintf(" far_behind_s=%.1f duplicates=%d", s.farBehindSeconds(), all.Hedged+all.Repeated)
 	if from, healed := s.faultSpan(); healed < s.Scenario.Seconds {
 		line += " leader_at_fault=" + s.lookBefore(scenario.Duration(from)).Leader
 		if took, ok := caughtUp(s.Looks, scenario.Duration(healed)); ok {

@@ -8,9 +8,14 @@ import (
 	"regioncheck/internal/coordinator/admit"
 )
 
-// A second sums up the checks that were asked for in it. Only Saved goes by when the verdict came.
+// A second sums up the checks that were asked for in it. Saved and the figures of saves go by when they happened.
 type second struct {
 	Asked, Refused, InTime, Saved int
+	// Hedged and Repeated are submissions beyond a check's first, and Expired the checks that never got a verdict.
+	Hedged, Repeated, Expired int
+	// Answered saves had spent InOutbox together before they were sent, and InRequest since.
+	Answered            int
+	InOutbox, InRequest time.Duration
 	// Waits counts the verdicts by their milliseconds from the ask, rounded up.
 	Waits map[int]int
 }
@@ -20,7 +25,19 @@ func (s *second) merge(other *second) {
 	s.Refused += other.Refused
 	s.InTime += other.InTime
 	s.Saved += other.Saved
+	s.Hedged += other.Hedged
+	s.Repeated += other.Repeated
+	s.Expired += other.Expired
+	s.Answered += other.Answered
+	s.InOutbox += other.InOutbox
+	s.InRequest += other.InRequest
 	addCounts(s.Waits, other.Waits)
+}
+
+func (s *second) answered(inOutbox, inRequest time.Duration) {
+	s.Answered++
+	s.InOutbox += inOutbox
+	s.InRequest += inRequest
 }
 
 func addCounts[K comparable](to, from map[K]int) {
@@ -72,7 +89,11 @@ func (t *tally) asked(at time.Duration, refusal admit.Refusal) {
 	t.at(at).Asked++
 	if refusal.Refused() {
 		t.at(at).Refused++
-		t.Problems["refused: "+string(refusal.Cause)]++
+		cause := string(refusal.Cause)
+		if refusal.Cause == admit.CoordinatorBusy { // No cores are metered here. Admission also says this of a limit that is its own.
+			cause = "ledger, by one coordinator's own limit"
+		}
+		t.Problems["refused: "+cause]++
 	}
 }
 
