@@ -94,6 +94,8 @@ func (s *summary) print(out io.Writer) {
 	}
 	fmt.Fprintln(table)
 	s.printWaits(table, s.eachSecond())
+	fmt.Fprintln(table)
+	s.printLimits(table)
 	fmt.Fprintln(table, "\nPhase\tseconds\tasked a second\tsaved a second\tmissed in a million\tp99 ms\tlongest ms")
 	for _, p := range s.phases() {
 		c, length := s.Tally.sum(p.from, p.to), p.to-p.from

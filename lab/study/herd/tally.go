@@ -18,7 +18,12 @@ type second struct {
 	InOutbox, InRequest time.Duration
 	// Waits counts the verdicts by their milliseconds from the ask, rounded up.
 	Waits map[int]int
+	// Refusals counts them by their cause.
+	Refusals map[string]int
+	Limits   []limit
 }
+
+func newSecond() second { return second{Waits: map[int]int{}, Refusals: map[string]int{}} }
 
 func (s *second) merge(other *second) {
 	s.Asked += other.Asked
@@ -31,7 +36,9 @@ func (s *second) merge(other *second) {
 	s.Answered += other.Answered
 	s.InOutbox += other.InOutbox
 	s.InRequest += other.InRequest
+	s.Limits = append(s.Limits, other.Limits...)
 	addCounts(s.Waits, other.Waits)
+	addCounts(s.Refusals, other.Refusals)
 }
 
 func (s *second) answered(inOutbox, inRequest time.Duration) {
@@ -69,14 +76,14 @@ func (s *second) waitMs(share float64) (ms int) {
 type tally struct {
 	// Seconds has one more than the load, for the verdicts that come after it.
 	Seconds []second
-	// Problems counts refusals and failed saves by their cause.
+	// Problems counts failed saves by their cause.
 	Problems map[string]int
 }
 
 func newTally(length time.Duration) tally {
 	t := tally{Seconds: make([]second, (length+time.Second-1)/time.Second+1), Problems: map[string]int{}}
 	for i := range t.Seconds {
-		t.Seconds[i].Waits = map[int]int{}
+		t.Seconds[i] = newSecond()
 	}
 	return t
 }
@@ -93,7 +100,7 @@ func (t *tally) asked(at time.Duration, refusal admit.Refusal) {
 		if refusal.Cause == admit.CoordinatorBusy { // No cores are metered here. Admission also says this of a limit that is its own.
 			cause = "ledger, by one coordinator's own limit"
 		}
-		t.Problems["refused: "+cause]++
+		t.at(at).Refusals["refused: "+cause]++
 	}
 }
 
@@ -114,7 +121,7 @@ func (t *tally) merge(other *tally) {
 }
 
 func (t *tally) sum(from, to int) *second {
-	sum := &second{Waits: map[int]int{}}
+	sum := new(newSecond())
 	for i := from; i < to; i++ {
 		sum.merge(&t.Seconds[i])
 	}

@@ -52,7 +52,7 @@ func (s *summary) eachSecond() (spans []phase) {
 // printMarks writes the block that ends a run's output, from a line that begins with MARKS.
 func (s *summary) printMarks(table io.Writer) {
 	all, whole := s.Tally.sum(0, len(s.Tally.Seconds)), s.whole()
-	var missed, stolen, problems []string
+	var missed, stolen []string
 	for _, p := range s.phases() {
 		c := s.Tally.sum(p.from, p.to)
 		missed = append(missed, fmt.Sprintf("%s %d (p50 %d, p99 %d ms)", p.name, c.missedPerMillion(), c.waitMs(0.5), c.waitMs(0.99)))
@@ -60,11 +60,9 @@ func (s *summary) printMarks(table io.Writer) {
 	for _, host := range slices.Sorted(maps.Keys(s.Stolen)) {
 		stolen = append(stolen, strings.TrimSpace(fmt.Sprintf("%s %.0f", host, s.Stolen[host])))
 	}
-	for _, problem := range slices.Sorted(maps.Keys(s.Tally.Problems)) {
-		problems = append(problems, fmt.Sprintf("; %d %s", s.Tally.Problems[problem], problem))
-	}
+	outcomes := []string{fmt.Sprintf("%d asked, %d late, %d expired", all.Asked, all.Saved-all.InTime, all.Expired)}
 	fmt.Fprintf(table, "\nMARKS missed in a million: %s\n", strings.Join(missed, "; "))
-	fmt.Fprintf(table, "%d asked, %d late, %d expired%s\n", all.Asked, all.Saved-all.InTime, all.Expired, strings.Join(problems, ""))
+	fmt.Fprintln(table, strings.Join(slices.Concat(outcomes, listCounts(all.Refusals), listCounts(s.Tally.Problems)), "; "))
 	fmt.Fprintf(table, "With no fault a follower was over %d ms behind for %.1f s.%s\n", farBehind.Milliseconds(), s.farBehindSeconds(), s.catchingUp())
 	leader, duplicates := leadersGrowth(s.Samples, whole), all.Hedged+all.Repeated
 	fmt.Fprintf(table, "%d hedged and %d repeated; the leader answered %s as repeats, with %s log bytes for each duplicate\n",
