@@ -146,7 +146,7 @@ func (c *Client) prepareForce(ctx context.Context, order entry.ForceOrder) (entr
 		case reply.History == 0:
 			return order, errors.New("no replica is waiting any more")
 		case len(reply.Unheard) == 0 && !reply.NoCoordinator:
-			order.History, order.Best = reply.History, reply.Best
+			order.Complete(reply)
 			return order, nil
 		case time.Since(began) <= marksTimeout:
 		case len(reply.Unheard) > 0:

@@ -121,8 +121,7 @@ func (z *lostZoneSim) forceAll(survivors []*machine) {
 		for _, m := range survivors {
 			replies = append(replies, z.press(m, order))
 		}
-		joined := entry.JoinForceReplies(replies)
-		order.History, order.Best = joined.History, joined.Best
+		order.Complete(entry.JoinForceReplies(replies))
 		for _, m := range survivors {
 			z.press(m, order)
 		}

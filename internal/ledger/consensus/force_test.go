@@ -48,7 +48,7 @@ func (s *sim) forceAt(m *machine, now time.Time) error {
 	if err != nil || reply.History == 0 {
 		return err
 	}
-	order.History, order.Best = reply.History, reply.Best
+	order.Complete(reply)
 	_, err = s.order(m, order, now)
 	return err
 }
@@ -148,7 +148,7 @@ func (f *forceSim) prepare(reached ...*machine) (entry.ForceOrder, error) {
 	if len(joined.Unheard) > 0 || joined.History == 0 {
 		return order, fmt.Errorf("nobody is stuck, or these are unheard: %v", joined.Unheard)
 	}
-	order.History, order.Best = joined.History, joined.Best
+	order.Complete(joined)
 	return order, nil
 }
 

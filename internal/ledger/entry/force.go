@@ -17,6 +17,19 @@ type ForceOrder struct {
 	// History is the one to begin, and Best the best log that any replica saw in the first step.
 	History History  `json:"history,omitzero"`
 	Best    Position `json:"best,omitzero"`
+	// Commits are those that the replicas knew of in the first step. Whoever wins the election keeps them.
+	Commits []Commit `json:"commits,omitempty"`
+}
+
+// Complete fills in what the joined replies to the first step have found.
+func (o *ForceOrder) Complete(found ForceReply) {
+	o.History, o.Best, o.Commits = found.History, found.Best, found.Commits
+}
+
+// A Commit names an entry that a replica knows to be committed. Old disks use positions again, so it has a sum of the entry too.
+type Commit struct {
+	At  Position `json:"at"`
+	Sum uint64   `json:"sum,omitzero"`
 }
 
 // A ForceReply answers a ForceOrder.
@@ -28,6 +41,8 @@ type ForceReply struct {
 	// History is one that the force could begin, if the replica is stuck. Best is the best log that it sees.
 	History History  `json:"history,omitzero"`
 	Best    Position `json:"best,omitzero"`
+	// Commits has the last entry that the replica knows to be committed, whether or not it has applied it.
+	Commits []Commit `json:"commits,omitempty"`
 	// Overruled names the replicas that answer, and have applied entries which that log lacks. The force gives those up.
 	Overruled []string `json:"overruled,omitempty"`
 	// Led says that it has a leader in the order's history.
@@ -61,6 +76,7 @@ func JoinForceReplies(replies []ForceReply) (joined ForceReply) {
 	for _, reply := range replies {
 		joined.Unheard = append(joined.Unheard, reply.Unheard...)
 		joined.Overruled = append(joined.Overruled, reply.Overruled...)
+		joined.Commits = append(joined.Commits, reply.Commits...)
 		joined.History = max(joined.History, reply.History)
 		joined.NoCoordinator = joined.NoCoordinator || reply.NoCoordinator
 		joined.Backup = joined.Backup.join(reply.Backup)
