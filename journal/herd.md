@@ -34,7 +34,7 @@ That function is no longer among the leader's large costs. The two columns also 
 
 ## What limits it now
 
-That is not known. The leader's process used 2.7 cores with no part over a quarter, its machine was about half idle, and a sync took 2 ms. So most of a commit's 77 ms passes between the replicas.
+That was not known then. [Trials of 0.8.0](slow-commits.md) later traced two causes. The leader's process used 2.7 cores with no part over a quarter, its machine was about half idle, and a sync took 2 ms. So most of a commit's 77 ms passes between the replicas.
 The likeliest cause is the leader's traffic through its machine's tunnel: four copies of 700-byte records are 1.5 Gbit/s at 66,000 a second. Records of 426 bytes, or followers that pass entries on, are the things to try.
 Admission also cuts too deep, since seconds of 89,000 verdicts are followed by seconds of 50,000. Coordinators need 900 µs a check, where 40 cores allow under 400.
 

@@ -114,7 +114,7 @@ Where does the time go after turns, the chain, the new admission, carrying and c
 ## What stands in the way
 
 1. **The ledger is the first limit now, and it is waiting, not computing.** 366,488 of 426,850 refusals named it. A commit's p99 rose from 88 to 511 ms, while its machines were half idle and their hosts took under 6%. Its own driver [saves 100,000 on worse machines](ledger-on-machines.md).
-   The difference is not traced. In the whole lab each hop of the chain passes a proxy, real records are larger, a fifth had carried answers, and there are 18 coordinators.
+   The difference was not traced then. [Later](slow-commits.md) the driver showed such commits too. In the whole lab each hop of the chain passes a proxy, real records are larger, a fifth had carried answers, and there are 18 coordinators.
 2. **The lab** still uses more cores than the product, and one starved load machine alone misses far more than 100 in a million.
 3. **Coordinators** take 50 cores at 61,000 a second, where the target allows about 30 at 100,000. Eighteen of them are too many: a full one costs 259 µs a check.
 
@@ -240,7 +240,7 @@ The regulator got each of its 230,351 verdicts once and in order, but did not ke
 - **The first limit at the peak was the lab's load machines.** They were 14 to 22% idle, and the generator was 20 s late at p90, while each of the coordinators' stages took under 0.5 s at p99.
   Each plays all 200 backends against 21 coordinators. Clients' calls took 25% of their profile and TLS handshakes 8%, and a verdict cost three times the herd's.
 - **The product did not do well either.** At 45,000 a second, before the leap, commits rose to 291 ms and 30,000 checks were missed in one second. 1.8 million asks were told that the ledger was full, beside replicas that were 23 to 59% idle.
-  From 7 s after the load had ended, with 235,000 to 330,000 checks waiting, first saves were 4,000 to 10,000 a second for at least 8 s, commits took 230 to 400 ms, and the lead had just moved three times. That is not traced.
+  From 7 s after the load had ended, with 235,000 to 330,000 checks waiting, first saves were 4,000 to 10,000 a second for at least 8 s, commits took 230 to 400 ms, and the lead had just moved three times. That run was not traced. With 200 tenants the driver later [stayed slow because duplicates filled the applier](slow-commits.md#the-second-cause-a-duplicate-costs-more-than-a-first-save), which is the likely cause.
 - The coordinators' metrics and profiles of this run are lost. They were too large to fetch at once, and their machines were given back before that was seen.
 - [At 0.18 of the rate](peak-on-machines.md#for-080-a-thousand-verifiers-the-faults-and-many-tenants) an earlier build missed 8 in a million. Nothing between the two rates has run.
 
@@ -248,7 +248,7 @@ The regulator got each of its 230,351 verdicts once and in order, but did not ke
 
 | Mark | What stands in the way, and the measurement | Designs that were built and run |
 |---|---|---|
-| The herd misses at most 100 | **The ledger's commits slow down at 70,000 to 100,000 a second, with no machine full.** In both runs the leap took them from about 20 to over 200 ms, with syncs under 15 ms and the leader at least a quarter idle. Its profile is flat: system calls take 27 to 29%, and looking up earlier verdicts 11 to 15%. Followers take turns to lag. The cause is not found | [The chain](chain.md), [larger writes and moving the slow hop](lagging-followers.md), [keeping the chain still](no-spare.md), [a climbing budget](bugs/limit-outlasts-the-leap.md), [a longer queue](hopeful-aim.md), [sending only saves that have a caller](bugs/collapse-after-a-zone-returns.md) |
+| The herd misses at most 100 | **The ledger's commits slow down at 70,000 to 100,000 a second, with no machine full.** In both runs the leap took them from about 20 to over 200 ms, with syncs under 15 ms and the leader at least a quarter idle. Its profile is flat: system calls take 27 to 29%, and looking up earlier verdicts 11 to 15%. Followers take turns to lag. Later trials with the driver [traced two causes](slow-commits.md): one connection carries only just the load, and duplicates fill the applier | [The chain](chain.md), [larger writes and moving the slow hop](lagging-followers.md), [keeping the chain still](no-spare.md), [a climbing budget](bugs/limit-outlasts-the-leap.md), [a longer queue](hopeful-aim.md), [sending only saves that have a caller](bugs/collapse-after-a-zone-returns.md) |
 | | **Verifiers refuse 1,000 to 10,000 a second** through most of the peak. Their machines were 15 to 17% idle on average, on 28 stations and on 38 slower ones, and the lab's lines use nearly as much as they do | [Carried answers](small-verifiers.md), [slack](verifier-slack.md), [cheaper lines](lab-lines.md) |
 | | **The scenario's busiest bettor** asks hundreds of times a second, and [a subject's limit](../docs/limits.md) refused 3,210 and 441 asks. The mark allows 453 misses in all | None. The workload and the limit were left as they are |
 | | **Replicas that return do not catch up at this rate.** After 13 s they had closed half of their gap in one run, and a quarter to two fifths in the other. Until then one slow machine holds up every save | [The ledger on machines](ledger-on-machines.md), [no follower to spare](no-spare.md) |
