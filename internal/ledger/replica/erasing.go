@@ -97,16 +97,12 @@ func (ps pauses) refusePaused(s *saveRequest, term uint64) {
 	if len(ps) == 0 {
 		return
 	}
-	rest, places := s.payload, s.undecided
-	s.payload, s.undecided = rest[:0], places[:0] // which never overtake what is still to be read
-	for _, place := range places {
-		var p entry.Logged
-		size, _ := p.Read(entry.KindSave, rest) // sortSaves has read it.
-		if ps[entry.SubjectHash(string(p.Tenant), string(p.Subject))] != nil {
+	s.undecided = slices.DeleteFunc(s.undecided, func(place int) bool {
+		p := s.proposal(place)
+		paused := ps[entry.SubjectHash(string(p.Tenant), string(p.Subject))] != nil
+		if paused {
 			s.results[place].Err = entry.ErrStale
-		} else {
-			s.payload, s.undecided = append(s.payload, rest[:size]...), append(s.undecided, place)
 		}
-		rest = rest[size:]
-	}
+		return paused
+	})
 }

@@ -53,11 +53,33 @@ func scanSlot(index *pebble.DB, slot uint64, use func(*pebble.Iterator) error) e
 }
 
 // recent answers from memory the commonest question: whether a new challenge has no verdict. It has some whole
-// slots near the ledger's time, with the index of the entry that saved each digest of an id. Only the applier changes it.
+// slots near the ledger's time, with a hint for each digest of an id. Only the applier changes it.
 type recent struct {
 	sync.Mutex
-	slots map[uint64]map[uint64]uint64
+	slots map[uint64]map[uint64]hint
 	now   uint64
+	ring  ring
+}
+
+// A hint is the index of the entry that last saved an id with some digest, and below that the verdict's position in the ring.
+// It only says where to look first, and is never 0.
+type hint uint64
+
+func newHint(index, position uint64) hint { return hint(1<<63 | index<<ringBits | position) }
+
+func (h hint) index() uint64 { return uint64(h) &^ (1 << 63) >> ringBits }
+
+func (h hint) position() uint64 { return uint64(h) % ringSize }
+
+// A recollection is what recent knows of a challenge.
+type recollection struct {
+	// maybe is false if it certainly has no verdict.
+	maybe bool
+	// probably is the index of the entry which probably has its verdict, or 0.
+	probably uint64
+	// certain says that it has one, which is at the place given. That may be in the entry that is being applied.
+	certain bool
+	at      located
 }
 
 func digestOf(id wire.ChallengeID) uint64 {
@@ -65,26 +87,33 @@ func digestOf(id wire.ChallengeID) uint64 {
 	return be.Uint64(id[:]) ^ be.Uint64(id[8:]) ^ be.Uint64(id[16:])
 }
 
-// find returns false if the challenge certainly has no verdict. The index is that of the entry which probably has it, or 0.
-func (r *recent) find(id wire.ChallengeID) (index uint64, maybe bool) {
+func (r *recent) find(id wire.ChallengeID) (known recollection) {
 	r.Lock()
 	defer r.Unlock()
 	slot := r.slots[slotOf(id)]
-	index = slot[digestOf(id)]
-	return index, slot == nil || index != 0
+	h := slot[digestOf(id)]
+	if h == 0 {
+		return recollection{maybe: slot == nil}
+	}
+	known.maybe, known.probably = true, h.index()
+	known.at, known.certain = r.ring.find(h.position(), id)
+	return known
 }
+
+// ProbablyHas reports, without waiting for the disk, whether the challenge seems to have a verdict. It may be wrong either way.
+func (s *Store) ProbablyHas(id wire.ChallengeID) bool { return s.recent.find(id).probably != 0 }
 
 // load brings a slot into memory, unless it is there.
 func (r *recent) load(index *pebble.DB, slot uint64) error {
 	if r.slots[slot] != nil {
 		return nil
 	}
-	digests := make(map[uint64]uint64, max(len(r.slots[slot-1]), len(r.slots[slot-2])))
+	digests := make(map[uint64]hint, max(len(r.slots[slot-1]), len(r.slots[slot-2])))
 	if err := scanSlot(index, slot, func(it *pebble.Iterator) error {
 		for it.First(); it.Valid(); it.Next() {
 			entryIndex, _ := splitIDsKey(it.Key())
 			for rows := it.Value(); len(rows) >= idRowSize; rows = rows[idRowSize:] {
-				digests[digestOf(wire.ChallengeID(rows))] = entryIndex
+				digests[digestOf(wire.ChallengeID(rows))] = newHint(entryIndex, 0)
 			}
 		}
 		return nil
@@ -98,10 +127,10 @@ func (r *recent) load(index *pebble.DB, slot uint64) error {
 }
 
 // add must come after the id's slot is loaded, and before the id is in the index.
-func (r *recent) add(id wire.ChallengeID, index uint64) {
+func (r *recent) add(row *ringRow) {
 	r.Lock()
 	defer r.Unlock()
-	r.slots[slotOf(id)][digestOf(id)] = index
+	r.slots[slotOf(row.id)][digestOf(row.id)] = newHint(row.index, r.ring.add(row))
 }
 
 // moveTo forgets the slots that are far from a time, and loads the next one before a leader asks about it.
@@ -113,7 +142,8 @@ func (r *recent) moveTo(index *pebble.DB, nowMs int64) error {
 	}
 	r.Lock()
 	r.now = now
-	maps.DeleteFunc(r.slots, func(slot uint64, _ map[uint64]uint64) bool { return slot+keepSlots < now || slot > now+keepSlots })
+	maps.DeleteFunc(r.slots, func(slot uint64, _ map[uint64]hint) bool { return slot+keepSlots < now || slot > now+keepSlots })
+	r.ring.dropOld(nowMs)
 	r.Unlock()
 	return r.load(index, now+1)
 }

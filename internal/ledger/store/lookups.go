@@ -9,7 +9,7 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-// Lookups finds verdicts by their challenges. After a change of leader, every save that was open comes again, so they
+// Lookups finds verdicts by their challenges: the latest in the ring, and others in the index. Repeats come in crowds, so they
 // share iterators, which cost far more to open than to move. It is for one goroutine, and must be closed soon.
 type Lookups struct {
 	store     *Store
@@ -63,17 +63,28 @@ func (s *Store) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool, e
 
 // Has is as the store's.
 func (l *Lookups) Has(id wire.ChallengeID) (bool, error) {
-	_, found, err := l.findID(id)
+	known := l.store.recall(id)
+	if known.certain {
+		return true, nil
+	}
+	_, found, err := l.findID(id, &known)
 	return found, err
 }
 
-func (l *Lookups) findID(id wire.ChallengeID) (at filing, found bool, err error) {
-	s := l.store
-	index, maybe := s.recent.find(id)
-	if !maybe {
+// recall leaves out the entry that is being applied, whose effects must appear all at once.
+func (s *Store) recall(id wire.ChallengeID) recollection {
+	known := s.recent.find(id)
+	if known.certain && known.at.index > s.Applied().Index {
+		return recollection{}
+	}
+	return known
+}
+
+func (l *Lookups) findID(id wire.ChallengeID, known *recollection) (at filing, found bool, err error) {
+	if !known.maybe {
 		return at, false, nil
 	}
-	slot := slotOf(id)
+	s, slot, index := l.store, slotOf(id), known.probably
 	search := func(it *pebble.Iterator) error {
 		for valid := it.First(); valid && !found; valid = !found && it.Next() {
 			if at.seq, found = findIDRow(it.Value(), id); found {
@@ -103,7 +114,12 @@ func (l *Lookups) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool,
 	s := l.store
 	err = s.steadily(func(snap *Snapshot) error {
 		saved, found = entry.Saved{}, false
-		at, filed, err := l.findID(id)
+		known := s.recall(id)
+		if known.certain {
+			saved, found, err = s.readLocated(&known.at, snap)
+			return err
+		}
+		at, filed, err := l.findID(id, &known)
 		if !filed || at.seq <= snap.heads[at.tenant].seq {
 			return err
 		}
@@ -119,4 +135,21 @@ func (l *Lookups) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool,
 		})
 	})
 	return saved, found, err
+}
+
+// readLocated returns a verdict as reads give it, unless it is packed or has expired.
+func (s *Store) readLocated(l *located, snap *Snapshot) (saved entry.Saved, found bool, err error) {
+	if l.index <= snap.Index {
+		return saved, false, nil
+	}
+	encoded := make([]byte, l.size)
+	if err := s.log.ReadAt(encoded, l.at.Data(int(l.offset))); err != nil {
+		return saved, false, damaged(l.index, err)
+	}
+	v, _, err := l.verdict(encoded, "")
+	if err != nil {
+		return saved, false, err
+	}
+	saved, retained := s.shown(v)
+	return saved, retained, nil
 }

@@ -16,6 +16,7 @@ func TestLookupsFindAVerdictThatIsNewerThanTheirIterators(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, taken)
 		f.commit(saves(1000, p))
+		f.emptyRing()
 		for range 2 {
 			saved, found, err := lookups.FindInLog(p.ID)
 			require.NoError(t, err)
@@ -32,6 +33,7 @@ func TestLookupsFindEachVerdictAsSoonAsItIsApplied(t *testing.T) {
 	for n := range uint64(4) {
 		p := proposal(1000, n, "ann")
 		f.commit(saves(1000, p))
+		f.emptyRing()
 		_, found, err := lookups.FindInLog(p.ID)
 		require.NoError(t, err)
 		require.True(t, found, n)

@@ -30,6 +30,30 @@ type run struct {
 	rows []byte
 }
 
+// located is all that the index knows of one verdict: its row, and what that shares with its run.
+type located struct {
+	head
+	timeMs            int64
+	index             uint64
+	at                disklog.Place
+	offset, size, sum uint32
+}
+
+// verdict checks and decodes its proposal, as read from the log, and also returns when its challenge expires.
+// The tenant's name may be empty, if the caller does not have it.
+func (l *located) verdict(encoded []byte, tenant string) (v pack.Verdict, expiresMs int64, err error) {
+	if disklog.Checksum(encoded) != l.sum {
+		return v, 0, DamagedError{l.index}
+	}
+	var p entry.Logged
+	_, err = p.Read(entry.KindSaveV1, encoded) // A later kind only adds to the end.
+	if tenant == "" {
+		tenant = string(p.Tenant)
+	}
+	saved := entry.Saved{ID: p.ID, Tenant: tenant, Seq: l.seq, TimeMs: l.timeMs, Chain: l.chain, Body: p.Body}
+	return pack.Verdict{Saved: saved, Subject: string(p.Subject)}, p.ExpiresMs, err
+}
+
 // A stretch lists the hashes of the subjects of consecutive verdicts, starting at the sequence number first.
 type stretch struct {
 	first    uint64
@@ -48,10 +72,10 @@ func (s *stretch) last() uint64 { return s.first + uint64(s.count()) - 1 }
 
 func (s *stretch) subject(i int) uint32 { return binary.BigEndian.Uint32(s.subjects[i*subjectSize:]) }
 
-func (r *run) add(chain *[32]byte, subject []byte, offset int, proposal []byte) {
+func (r *run) add(v *located, subject []byte) {
 	be := binary.BigEndian
-	r.rows = be.AppendUint32(be.AppendUint32(append(r.rows, chain[:]...), uint32(offset)), uint32(len(proposal)))
-	r.rows, r.subjects = be.AppendUint32(r.rows, disklog.Checksum(proposal)), be.AppendUint32(r.subjects, hashSubject(subject))
+	r.rows = be.AppendUint32(be.AppendUint32(append(r.rows, v.chain[:]...), v.offset), v.size)
+	r.rows, r.subjects = be.AppendUint32(r.rows, v.sum), be.AppendUint32(r.subjects, hashSubject(subject))
 }
 
 func (r *run) append(b []byte) []byte {
@@ -202,12 +226,6 @@ func (c *cursor) verdict() (v pack.Verdict, expiresMs int64, err error) {
 			return v, 0, err
 		}
 	}
-	encoded := c.ahead[from-c.aheadFrom : to-c.aheadFrom]
-	if disklog.Checksum(encoded) != sum {
-		return v, 0, DamagedError{c.index}
-	}
-	var p entry.Logged
-	_, err = p.Read(entry.KindSaveV1, encoded) // A later kind only adds to the end.
-	saved := entry.Saved{ID: p.ID, Tenant: c.tenant, Seq: c.seq(), TimeMs: c.timeMs, Chain: c.chain(c.i), Body: p.Body}
-	return pack.Verdict{Saved: saved, Subject: string(p.Subject)}, p.ExpiresMs, err
+	row := located{head: head{c.seq(), c.chain(c.i)}, timeMs: c.timeMs, index: c.index, sum: sum}
+	return row.verdict(c.ahead[from-c.aheadFrom:to-c.aheadFrom], c.tenant)
 }

@@ -179,7 +179,7 @@ func (s *Store) load() error {
 	}
 	s.applied.Store(&applied)
 	s.applier.saver = saver{tenants: map[string]*tenantLog{}, groups: map[idGroup]int{}}
-	s.recent.slots = map[uint64]map[uint64]uint64{}
+	s.recent.slots = map[uint64]map[uint64]hint{}
 	s.tail.first = applied.Index + 1
 
 	if err := s.replayLog(); err != nil {

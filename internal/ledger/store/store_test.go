@@ -211,6 +211,15 @@ func TestChallengesWithTheSameDigestAreToldApart(t *testing.T) {
 	}
 }
 
+func TestOneEntryTellsChallengesWithTheSameDigestApart(t *testing.T) {
+	f := newFixture(t)
+	p, q := proposal(1000, 1, "ann"), proposal(1000, 0, "bob")
+	q.ID[len(q.ID)-1] = 1
+	for i, result := range f.commit(saves(1000, p, q, p, q)).Results {
+		require.Equal(t, i < 2, result.Saved.First, i)
+	}
+}
+
 func TestOnlyChallengesNearTheLedgersTimeAreKeptInMemory(t *testing.T) {
 	f := newFixture(t)
 	for second := range int64(400) {
