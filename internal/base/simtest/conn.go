@@ -23,6 +23,8 @@ type conn struct {
 	segments                    []segment
 	readDeadline, writeDeadline time.Time
 	closed                      bool
+	// busyUntil is when its link's StreamRate lets it write again.
+	busyUntil time.Time
 }
 
 // A segment with no data ends the stream.
@@ -89,7 +91,7 @@ func (c *conn) Write(b []byte) (int, error) {
 	c.network.mu.Lock()
 	defer c.network.mu.Unlock()
 	for {
-		switch full := c.network.overflow(c.outward()); {
+		switch full := max(c.network.overflow(c.outward()), time.Until(c.busyUntil)); {
 		case c.closed:
 			return 0, net.ErrClosed
 		case c.peer.closed && c.network.link(c.peer.outward()).Loss < 1:
@@ -101,6 +103,9 @@ func (c *conn) Write(b []byte) (int, error) {
 		case full > 0:
 			c.network.await(c.changed, c.writeDeadline, time.Now().Add(full))
 		default:
+			if rate := c.network.link(c.outward()).StreamRate; rate > 0 {
+				c.busyUntil = time.Now().Add(time.Duration(len(b)) * time.Second / time.Duration(rate))
+			}
 			c.send(bytes.Clone(b))
 			return len(b), nil
 		}

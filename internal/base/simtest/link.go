@@ -18,6 +18,8 @@ type Link struct {
 	Delay time.Duration
 	// Rate is in bytes a second, or 0 for no limit. A writer that waits for room must hold no mutex that others want.
 	Rate int
+	// StreamRate is the same for each connection by itself, as its window would set it.
+	StreamRate int
 	// Loss is the share of datagrams that is lost, and of a stream's writes that must be sent again. 1 cuts the link,
 	// and closes no connection.
 	Loss float64

@@ -35,12 +35,3 @@ func TestOnlyAQueueThatDropsMuchOverflows(t *testing.T) {
 		assert.Zero(t, seen.grace, name)
 	}
 }
-
-func TestAHeartbeatOvertakesABacklogOfEntries(t *testing.T) {
-	c := Conn{unsent: leastUnsent}
-	for range 100 {
-		c.Queue(Frame{Kind: KindAppend, Payload: make([]byte, 10_000)})
-	}
-	c.Queue(Frame{Kind: KindPeer})
-	assert.Equal(t, KindPeer, c.dequeue(nil)[0].Kind)
-}

@@ -129,12 +129,11 @@ type Conn struct {
 	renewal renewal
 
 	queueMu sync.Mutex
-	// The backlog has saves and entries. All else overtakes them, so that heartbeats, votes and claims wait only for the socket.
-	urgent, backlog []Frame
-	backlogBytes    int
-	// unsent bounds what waits in the socket, and what shares a write.
-	unsent int
-	queued chan struct{} // wakes Drain
+	// urgent frames overtake the backlog, so that heartbeats, votes and claims wait only for the socket.
+	urgent []Frame
+	// backlog is the session's, while this connection is one that takes from it.
+	backlog *backlog
+	queued  chan struct{} // wakes Drain
 }
 
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
@@ -142,7 +141,7 @@ type Conn struct {
 func NewConn(conn net.Conn, patience time.Duration, known *version.Known) *Conn {
 	limitResending(conn)
 	return &Conn{
-		conn: conn, known: known, queued: make(chan struct{}, 1), unsent: leastUnsent,
+		conn: conn, known: known, queued: make(chan struct{}, 1),
 		reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record),
 	}
 }
@@ -255,75 +254,72 @@ func (c *Conn) endAfter(err error) error {
 // Queue leaves a frame for Drain to send, and never waits.
 func (c *Conn) Queue(f Frame) {
 	c.queueMu.Lock()
-	if f.Kind.spreads() {
-		c.backlog = append(c.backlog, f)
-		c.backlogBytes += len(f.Payload)
-	} else {
-		c.urgent = append(c.urgent, f)
-	}
+	c.urgent = append(c.urgent, f)
 	c.queueMu.Unlock()
-	select {
-	case c.queued <- struct{}{}:
-	default:
-	}
+	wake(c.queued)
 }
 
-// Queued returns how many frames wait for Drain.
-func (c *Conn) Queued() int {
+// waiting returns how many frames Queue has left.
+func (c *Conn) waiting() int {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
-	return len(c.urgent) + len(c.backlog)
+	return len(c.urgent)
 }
 
-// allowUnsent sets that bound.
-func (c *Conn) allowUnsent(bytes int) {
+// carry has Drain take from a backlog too, or from none.
+func (c *Conn) carry(b *backlog) {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
-	if bytes != c.unsent {
-		c.unsent = bytes
-		limitUnsent(c.conn, bytes)
-	}
+	c.backlog = b
+	wake(c.queued)
 }
 
-// withdraw takes the backlog back.
-func (c *Conn) withdraw() (frames []Frame) {
+// dequeue appends the urgent frames that are to share the next write, and returns the backlog if they leave room for that.
+func (c *Conn) dequeue(frames []Frame) ([]Frame, *backlog) {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
-	frames, c.backlog, c.backlogBytes = c.backlog, nil, 0
-	return frames
-}
-
-// dequeue appends the frames that are to share the next write.
-func (c *Conn) dequeue(frames []Frame) []Frame {
-	c.queueMu.Lock()
-	defer c.queueMu.Unlock()
-	size := 0
-	take := func(queue []Frame) []Frame {
-		for ; len(queue) > 0 && size < c.unsent; queue = queue[1:] {
-			frames, size = append(frames, queue[0]), size+len(queue[0].Payload)
-			queue[0] = Frame{}
+	for size := 0; len(c.urgent) > 0; c.urgent = c.urgent[1:] {
+		if size >= leastUnsent {
+			return frames, nil
 		}
-		return queue
+		frames = append(frames, c.urgent[0])
+		size += len(c.urgent[0].Payload)
+		c.urgent[0] = Frame{}
 	}
-	c.urgent = take(c.urgent)
-	urgentBytes := size
-	c.backlog = take(c.backlog)
-	c.backlogBytes -= size - urgentBytes
-	return frames
+	return frames, c.backlog
 }
 
 // Drain sends what is queued until ctx ends or a write fails.
 func (c *Conn) Drain(ctx context.Context) {
-	for frames := []Frame(nil); ; clear(frames) {
-		if frames = c.dequeue(frames[:0]); len(frames) > 0 {
-			if c.Write(frames...) != nil {
+	var frames []Frame
+	for unsent := leastUnsent; ; clear(frames) {
+		var b *backlog
+		var ready <-chan struct{}
+		frames, b = c.dequeue(frames[:0])
+		urgent := len(frames)
+		if b != nil {
+			var share int
+			frames, share = b.take(frames)
+			ready = b.ready
+			if share != unsent {
+				unsent = share
+				limitUnsent(c.conn, unsent)
+			}
+		}
+		if len(frames) == 0 {
+			select {
+			case <-c.queued:
+			case <-ready:
+			case <-ctx.Done():
 				return
 			}
 			continue
 		}
-		select {
-		case <-c.queued:
-		case <-ctx.Done():
+		if c.Write(frames...) != nil {
+			return
+		}
+		// A write returns once the socket has the bytes. To take more before it has sent them would keep that from a lane that is free.
+		if len(frames) > urgent && c.endAfter(awaitRoom(c.conn)) != nil {
 			return
 		}
 	}

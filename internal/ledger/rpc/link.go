@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,7 +31,6 @@ type Link struct {
 	id    *identity.Identity
 	addr  string
 	heard func(name string, b *Announcement)
-	path  func(net.Conn) path
 	stop  context.CancelFunc
 	done  chan struct{}
 
@@ -41,14 +39,14 @@ type Link struct {
 	lastErr error
 }
 
-// A session is one connection of a Link, and any more that it is spread over.
+// A session is one connection of a Link, and any lanes that it is spread over.
 type session struct {
 	conn      *Conn
+	backlog   *backlog
 	number    uint32
 	repliedAt atomic.Pointer[time.Time] // of the last reply
 	// The rest is under the link's lock.
-	spread               []*Conn
-	turn                 int    // counts the frames that have been spread
+	lanes                *lanes // nil unless it is spread
 	sent                 uint32 // counts those of KindAppend
 	nextID               uint64
 	calls                map[uint64]func(Frame, error) // nil once the connection has ended
@@ -63,12 +61,8 @@ type session struct {
 // NewLink starts connecting. It passes each announcement to heard with the name in
 // the replica's certificate, and nil when the connection ends.
 func NewLink(id *identity.Identity, addr string, heard func(name string, b *Announcement)) *Link {
-	return newLink(id, addr, heard, pathOf)
-}
-
-func newLink(id *identity.Identity, addr string, heard func(name string, b *Announcement), path func(net.Conn) path) *Link {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Link{id: id, addr: addr, heard: heard, path: path, stop: stop, done: make(chan struct{}), lastErr: errors.New("no answer yet")}
+	l := &Link{id: id, addr: addr, heard: heard, stop: stop, done: make(chan struct{}), lastErr: errors.New("no answer yet")}
 	go func() {
 		defer close(l.done)
 		for ctx.Err() == nil {
@@ -121,13 +115,14 @@ func (l *Link) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &session{conn: conn, number: rand.Uint32(), calls: map[uint64]func(Frame, error){}}
+	s := &session{conn: conn, backlog: newBacklog(), number: rand.Uint32(), calls: map[uint64]func(Frame, error){}}
+	conn.carry(s.backlog)
 	defer l.heard(peer.Name, nil)
 	defer l.end(s)
 	// Nothing is sent before the replica has spoken. One of another release would hang up, and its version would go unread.
 	startPinging := sync.OnceFunc(func() {
 		go l.ping(ctx, s)
-		go l.watchPath(ctx, s)
+		go l.watch(ctx, s)
 	})
 	for {
 		f, err := s.conn.Read()
@@ -206,15 +201,15 @@ func (l *Link) Err() error {
 func (l *Link) Send(kind Kind, payload []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s, f := l.session, Frame{Kind: kind, Payload: payload}
-	if s == nil {
-		return
-	}
-	if conn := s.connFor(kind); conn.Queued() < queueLength {
-		if kind == KindAppend {
-			f.ID, s.sent = uint64(s.number)<<32|uint64(s.sent), s.sent+1
+	switch s := l.session; {
+	case s == nil:
+	case kind == KindAppend:
+		if frames, _ := s.backlog.size(); frames < queueLength {
+			s.backlog.add(Frame{Kind: kind, ID: uint64(s.number)<<32 | uint64(s.sent), Payload: payload})
+			s.sent++
 		}
-		conn.Queue(f)
+	case s.conn.waiting() < queueLength:
+		s.conn.Queue(Frame{Kind: kind, Payload: payload})
 	}
 }
 
@@ -222,13 +217,8 @@ func (l *Link) Send(kind Kind, payload []byte) {
 func (l *Link) Backlog() (bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.session == nil {
-		return 0
-	}
-	for _, conn := range l.session.carriers() {
-		conn.queueMu.Lock()
-		bytes += conn.backlogBytes
-		conn.queueMu.Unlock()
+	if l.session != nil {
+		_, bytes = l.session.backlog.size()
 	}
 	return bytes
 }
@@ -251,7 +241,11 @@ func (l *Link) start(s *session, request Frame, done func(Frame, error)) (id uin
 	}
 	s.nextID++
 	request.ID, s.calls[s.nextID] = s.nextID, done
-	s.connFor(request.Kind).Queue(request)
+	if request.Kind.spreads() {
+		s.backlog.add(request)
+	} else {
+		s.conn.Queue(request)
+	}
 	return request.ID, nil
 }
 

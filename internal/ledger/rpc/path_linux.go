@@ -4,21 +4,43 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// onSocket calls f with the socket under a connection, unless that has been closed.
-func onSocket(conn net.Conn, f func(fd int)) {
+// socketOf returns the socket under a connection, or nil.
+func socketOf(conn net.Conn) syscall.RawConn {
 	switch conn := conn.(type) {
 	case interface{ NetConn() net.Conn }:
-		onSocket(conn.NetConn(), f)
+		return socketOf(conn.NetConn())
 	case *net.TCPConn:
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
-		}
+		raw, _ := conn.SyscallConn() // nil after an error
+		return raw
+	default:
+		return nil
 	}
+}
+
+// onSocket calls f with the socket under a connection, unless that has been closed.
+func onSocket(conn net.Conn, f func(fd int)) {
+	if raw := socketOf(conn); raw != nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+	}
+}
+
+// awaitRoom returns once the socket's buffer has room and little in it is unsent, or fails as a write would.
+func awaitRoom(conn net.Conn) error {
+	raw := socketOf(conn)
+	if raw == nil {
+		return nil
+	}
+	return raw.Write(func(fd uintptr) bool {
+		// A poll that finds no room is also what makes the kernel tell when there is.
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return ready > 0 || err != nil
+	})
 }
 
 func limitUnsent(conn net.Conn, bytes int) {
@@ -60,8 +82,7 @@ func pathOf(conn net.Conn) (p path) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			p = path{
 				roundTrip: time.Duration(info.Rtt) * time.Microsecond, least: time.Duration(info.Min_rtt) * time.Microsecond,
-				unsent: info.Notsent_bytes > leastUnsent/4, delivered: info.Bytes_acked, resent: info.Bytes_retrans,
-				cramped: time.Duration(info.Sndbuf_limited) * time.Microsecond,
+				delivered: info.Bytes_acked, resent: info.Bytes_retrans,
 			}
 		}
 	})

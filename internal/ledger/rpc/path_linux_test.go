@@ -3,6 +3,7 @@ package rpc
 import (
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -63,4 +64,26 @@ func TestARenewedConnectionHasAFreshBBR(t *testing.T) {
 	}
 	renewBBR(sender)
 	require.Zero(t, bandwidth())
+}
+
+func TestALaneTakesNothingWhileItsSocketHoldsUnsentBytes(t *testing.T) {
+	t.Parallel()
+	sender, receiver := connectedPair(t)
+	require.Positive(t, pathOf(sender).roundTrip)
+	limitUnsent(sender, leastUnsent)
+	require.NoError(t, awaitRoom(sender))
+	// The receiver does not read, so its window closes in the end, and then there is no room however long this waits.
+	var err error
+	for err == nil {
+		require.NoError(t, sender.SetWriteDeadline(time.Now().Add(time.Minute)))
+		_, err = sender.Write(padding)
+		require.NoError(t, err, "there was room")
+		require.NoError(t, sender.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+		err = awaitRoom(sender)
+	}
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	go func() { _, _ = io.Copy(io.Discard, receiver) }()
+	require.NoError(t, sender.SetWriteDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, awaitRoom(sender))
 }

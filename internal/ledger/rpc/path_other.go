@@ -8,6 +8,8 @@ func pathOf(net.Conn) path { return path{} }
 
 func renewBBR(net.Conn) {}
 
+func awaitRoom(net.Conn) error { return nil }
+
 func limitUnsent(net.Conn, int) {}
 
 func limitResending(net.Conn) {}

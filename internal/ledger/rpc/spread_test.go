@@ -1,117 +1,165 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"net"
-	"runtime"
-	"sync"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 )
 
-func TestOnlyAConnectionThatIsHeldBackIsSpread(t *testing.T) {
+// moves shows a watcher the same sight for a while, follows its moves, and returns those.
+func (w *watcher) moves(during time.Duration, s sight) (moves []move) {
+	for range during / watchEvery {
+		if m := w.next(s); m != stay {
+			moves, s.spread = append(moves, m), m == spreadAnew
+		}
+	}
+	return moves
+}
+
+// perLook turns MB a second into bytes between two looks.
+func perLook(megabytes float64) int { return int(megabytes * 1e6 * watchEvery.Seconds()) }
+
+func TestAQueueSpreadsAWideLinkAndNotAThinOne(t *testing.T) {
 	const ms = time.Millisecond
+	steady, grown := path{roundTrip: 20 * ms, least: 19 * ms}, path{roundTrip: 120 * ms, least: ms}
 	for name, c := range map[string]struct {
-		before, after, least time.Duration
-		percent              uint64 // of what it delivered before
-		unsent, alone, held  bool
+		before float64
+		after  sight
+		moves  []move
 	}{
-		"a longer route":          {ms, 120 * ms, ms, 30, true, true, true},
-		"a full link":             {ms, 120 * ms, ms, 110, true, true, false},
-		"a longer route, at rest": {ms, 120 * ms, ms, 30, false, true, false},
-		"a slow reader":           {ms, 5 * ms, ms, 30, true, true, false},
-		"a far zone":              {62 * ms, 70 * ms, 62 * ms, 30, true, true, false},
-		"a full buffer":           {300 * ms, 300 * ms, 290 * ms, 100, true, true, true},
-		"spread for that route":   {300 * ms, 300 * ms, 290 * ms, 100, true, false, false},
+		"only just too slow":       {77, sight{carried: perLook(76), stood: true, path: steady}, []move{spreadAnew}},
+		"slow from the start":      {0, sight{carried: perLook(50), stood: true, path: steady}, []move{spreadAnew}},
+		"no queue":                 {77, sight{carried: perLook(77), path: steady}, nil},
+		"wide, and has its lanes":  {77, sight{carried: perLook(40), stood: true, path: steady, spread: true}, nil},
+		"wide, with heavy loss":    {77, sight{carried: perLook(40), stood: true, path: grown, spread: true, overflowed: true}, nil},
+		"thin and full":            {1, sight{carried: perLook(1.1), stood: true, path: grown}, nil},
+		"a slow reader":            {3, sight{carried: perLook(0.3), stood: true, path: steady}, nil},
+		"a longer route":           {3, sight{carried: perLook(0.3), stood: true, path: grown}, []move{spreadAnew}},
+		"a longer route for lanes": {77, sight{carried: perLook(12), stood: true, path: grown, spread: true}, []move{spreadAnew}},
+		"a longer route, at rest":  {3, sight{carried: perLook(0.3), path: grown}, nil},
+		"just become thin":         {3, sight{carried: perLook(0.3), stood: true, path: grown, overflowed: true}, nil},
+		"just become thin, spread": {77, sight{carried: perLook(1), stood: true, path: grown, spread: true, overflowed: true}, []move{gather}},
 	} {
 		var w watcher
-		p, held := path{roundTrip: c.before, least: c.least}, false
-		for range 40 {
-			p.delivered += 100_000
-			require.False(t, w.heldBack(p, c.alone), name)
-		}
-		p.roundTrip, p.unsent = c.after, c.unsent
-		for range 40 {
-			p.delivered += 1000 * c.percent
-			held = w.heldBack(p, c.alone) || held
-		}
-		require.Equal(t, c.held, held, name)
+		require.Empty(t, w.moves(2*time.Second, sight{carried: perLook(c.before), path: steady}), name)
+		require.Equal(t, c.moves, w.moves(2*time.Second, c.after), name)
 	}
 }
 
-func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
-	authority := identitytest.New(t)
-	listener, err := authority.Issue(identity.Ledger, "far").Listen("127.0.0.1:0", identity.Ledger)
-	require.NoError(t, err)
-	defer listener.Close()
-	var arrivals Arrivals
-	var received atomic.Uint64
-	var disordered atomic.Bool
-	var lastBy sync.Map // by connection, the number of its last append
-	serve := func(raw net.Conn) {
-		conn := NewConn(raw, 0, new(version.Known))
-		inlet := arrivals.Connect(func(payload []byte) error {
-			if number, _ := DecodeNumber(payload); number != received.Add(1) {
-				disordered.Store(true)
-			}
-			return nil
-		})
-		defer inlet.Close()
-		go func() {
-			for conn.Write(Frame{Kind: KindAnnouncement, Payload: Announcement{}.Encode()}) == nil {
-				time.Sleep(AnnouncementEvery)
-			}
-		}()
-		for f, err := conn.Read(); err == nil; f, err = conn.Read() {
-			if f.Kind == KindAppend {
-				lastBy.Store(conn, uint32(f.ID))
-				_ = inlet.Take(time.Now(), f)
-			}
-		}
+func TestALinkThatWasTakenForThinGetsItsLanesBack(t *testing.T) {
+	var w watcher
+	full := sight{carried: perLook(60), stood: true, overflowed: true}
+	paused := sight{stood: true, overflowed: true, spread: true}
+	require.Equal(t, []move{spreadAnew}, w.moves(dialTimeout, full))
+	require.Empty(t, w.moves(thinAfter/2, paused))
+	require.Equal(t, []move{gather}, w.moves(thinAfter, paused))
+	require.Equal(t, []move{spreadAnew}, w.moves(time.Second, full))
+}
+
+func TestLanesStayUntilOneConnectionIsEnough(t *testing.T) {
+	for name, c := range map[string]struct {
+		megabytes float64
+		roundTrip time.Duration
+		moves     []move
+	}{
+		"a heavy load inside a zone":   {77, time.Millisecond, nil},
+		"a light load on a long route": {3, 200 * time.Millisecond, nil},
+		"a light load":                 {1, 19 * time.Millisecond, []move{gather}},
+	} {
+		var w watcher
+		s := sight{carried: perLook(c.megabytes), spread: true, path: path{roundTrip: c.roundTrip, least: c.roundTrip}}
+		require.Empty(t, w.moves(spreadPause/2, s), name)
+		require.Equal(t, c.moves, w.moves(time.Minute, s), name)
 	}
+}
+
+// A farEnd is a replica that expects appends that are numbered from 1.
+type farEnd struct {
+	arrivals   Arrivals
+	received   atomic.Uint64
+	disordered atomic.Bool
+	conns      atomic.Int32
+}
+
+func (e *farEnd) serve(raw net.Conn) {
+	e.conns.Add(1)
+	defer e.conns.Add(-1)
+	defer func() { _ = HangUp(raw) }()
+	if _, err := identity.PeerOf(raw); err != nil {
+		return
+	}
+	conn := NewConn(raw, 0, new(version.Known))
+	inlet := e.arrivals.Connect(func(payload []byte) error {
+		if binary.BigEndian.Uint64(payload) != e.received.Add(1) {
+			e.disordered.Store(true)
+		}
+		return nil
+	})
+	defer inlet.Close()
 	go func() {
-		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
-			go serve(raw)
+		for conn.Write(Frame{Kind: KindAnnouncement, Payload: Announcement{}.Encode()}) == nil {
+			time.Sleep(AnnouncementEvery)
 		}
 	}()
-
-	var told atomic.Pointer[path]
-	told.Store(&path{})
-	link := newLink(authority.Issue(identity.Ledger, "near"), listener.Addr().String(), func(string, *Announcement) {},
-		func(net.Conn) path { return *told.Load() })
-	defer link.Close()
-	require.Eventually(t, func() bool { return link.Err() == nil }, time.Minute, time.Millisecond)
-	var sent uint64
-	sendUntilCarriedBy := func(conns int) {
-		require.Eventually(t, func() bool {
-			if received.Load() < sent {
-				return false
-			}
-			var carriers int
-			for _, last := range lastBy.Range {
-				if uint64(last.(uint32))+100 >= sent {
-					carriers++
-				}
-			}
-			for range 100 {
-				sent++
-				link.Send(KindAppend, EncodeNumber(sent))
-			}
-			return carriers == conns
-		}, time.Minute, time.Millisecond)
+	for f, err := conn.Read(); err == nil; f, err = conn.Read() {
+		if f.Kind == KindAppend && inlet.Take(time.Now(), f) != nil {
+			return
+		}
 	}
-	sendUntilCarriedBy(1)
-	told.Store(&path{roundTrip: time.Second, least: time.Second, unsent: true})
-	sendUntilCarriedBy(spreadOver)
-	told.Store(&path{})
-	sendUntilCarriedBy(1)
-	require.False(t, disordered.Load())
+}
+
+func TestALinkCarriesMoreThanOneConnectionCanAndKeepsTheOrder(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		const farHost = "127.0.0.2"
+		simtest.Current().Shape(func(_, _ netip.Addr) simtest.Link {
+			return simtest.Link{Delay: 10 * time.Millisecond, StreamRate: 12e6}
+		})
+		authority := identitytest.New(t)
+		listener, err := authority.Issue(identity.Ledger, "far").Listen(farHost+":0", identity.Ledger)
+		require.NoError(t, err)
+		defer listener.Close()
+		far := new(farEnd)
+		go func() {
+			for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+				go far.serve(raw)
+			}
+		}()
+		near := authority.Issue(identity.Ledger, "near")
+		near.SourceIP = netip.MustParseAddr("127.0.0.1")
+		link := NewLink(near, listener.Addr().String(), func(string, *Announcement) {})
+		defer link.Close()
+		time.Sleep(time.Second)
+		require.NoError(t, link.Err())
+
+		var sent uint64
+		send := func(during, every time.Duration, bytes int) {
+			for range during / every {
+				sent++
+				entry := make([]byte, bytes)
+				binary.BigEndian.PutUint64(entry, sent)
+				link.Send(KindAppend, entry)
+				time.Sleep(every)
+			}
+		}
+		send(2*time.Second, 4*time.Millisecond, 96_000) // twice what one carries
+		require.Less(t, sent-far.received.Load(), uint64(2*laneCount), "the queue has drained")
+		require.EqualValues(t, 1+laneCount, far.conns.Load())
+
+		send(3*spreadPause, 100*time.Millisecond, 1000)
+		require.EqualValues(t, 1, far.conns.Load(), "a light load")
+		require.Equal(t, sent, far.received.Load())
+		require.False(t, far.disordered.Load())
+	})
 }
 
 func TestASessionThatHasLostAnAppendIsEnded(t *testing.T) {
@@ -123,67 +171,4 @@ func TestASessionThatHasLostAnAppendIsEnded(t *testing.T) {
 	require.NoError(t, take(time.Hour, 2), "a quiet time is no gap")
 	require.NoError(t, take(time.Hour+writeTimeout, 3))
 	require.Error(t, take(time.Hour+2*writeTimeout, 4))
-}
-
-func TestTheKernelTellsOfAConnectionsPath(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux is asked")
-	}
-	authority := identitytest.New(t)
-	listener, err := authority.Issue(identity.Ledger, "far").Listen("127.0.0.1:0", identity.Ledger)
-	require.NoError(t, err)
-	defer listener.Close()
-	go func() {
-		if raw, err := listener.Accept(); err == nil {
-			_, _ = identity.PeerOf(raw) // and it reads no more
-			<-t.Context().Done()
-			_ = HangUp(raw)
-		}
-	}()
-	link := &Link{id: authority.Issue(identity.Ledger, "near"), addr: listener.Addr().String()}
-	conn, err := link.dial(t.Context())
-	require.NoError(t, err)
-	require.Positive(t, pathOf(conn.conn).roundTrip)
-	conn.Queue(Frame{Payload: make([]byte, maxPayload)})
-	require.Eventually(t, func() bool { return pathOf(conn.conn).unsent }, time.Minute, time.Millisecond)
-}
-
-func TestAConnectionWhoseBufferIsTheLimitIsSpread(t *testing.T) {
-	const ms = time.Millisecond
-	held := func(roundTrip, least, cramped time.Duration) (held bool) {
-		var w watcher
-		p := path{roundTrip: roundTrip, least: least}
-		for range 10 {
-			p.cramped += cramped
-			held = w.heldBack(p, true) || held
-		}
-		return held
-	}
-	require.True(t, held(24*ms, 19*ms, 40*ms))
-	require.False(t, held(24*ms, 19*ms, 5*ms), "now and then")
-	require.False(t, held(200*ms, 19*ms, 40*ms), "its bytes are in a queue")
-}
-
-func TestASocketHoldsMoreUnsentOnlyWhileItDeliversMuch(t *testing.T) {
-	w := watcher{last: path{delivered: 1 << 30}}
-	after := func(bytes uint64) int { return w.unsentAfter(path{delivered: 1<<30 + bytes}) }
-	require.Equal(t, leastUnsent, after(60_000))
-	require.Equal(t, 512<<10, after(4_000_000))
-	require.Equal(t, mostUnsent, after(1<<30))
-}
-
-func TestALinkCountsItsBacklog(t *testing.T) {
-	near, far := net.Pipe()
-	defer far.Close()
-	conn := NewConn(near, 0, new(version.Known))
-	link := &Link{session: &session{conn: conn}}
-	link.Send(KindPeer, make([]byte, 10))
-	for range 3 {
-		link.Send(KindAppend, make([]byte, leastUnsent))
-	}
-	require.Equal(t, 3*leastUnsent, link.Backlog())
-	conn.dequeue(nil)
-	require.Equal(t, 2*leastUnsent, link.Backlog())
-	conn.withdraw()
-	require.Zero(t, link.Backlog())
 }
