@@ -14,7 +14,7 @@ import (
 
 func TestAddressesAlternateAtHandshakes(t *testing.T) {
 	const flood = 100
-	var begun atomic.Int32
+	var arrived, begun, begunBeforeOthers atomic.Int32
 	othersPlace := make(chan int32, 3)
 	server := httptest.NewUnstartedServer(nil)
 	server.Listener, server.TLS = inTurns(server.Listener, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -27,6 +27,13 @@ func TestAddressesAlternateAtHandshakes(t *testing.T) {
 		}
 		return nil, nil //nolint:nilnil // which keeps the config
 	}}, 1)
+	takeTurn := server.TLS.GetConfigForClient
+	server.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if arrived.Add(1) > flood {
+			begunBeforeOthers.Store(begun.Load())
+		}
+		return takeTurn(hello)
+	}
 	server.StartTLS()
 	defer func() { _ = server.Listener.Close() }()
 
@@ -41,9 +48,15 @@ func TestAddressesAlternateAtHandshakes(t *testing.T) {
 	for range flood {
 		greet(1, "flood.example")
 	}
-	require.Eventually(t, func() bool { return begun.Load() > 2 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return arrived.Load() == flood }, time.Minute, time.Millisecond)
 	for i := range byte(cap(othersPlace)) { // One may share the flood's hash.
 		greet(2+i, "other.example")
 	}
-	require.Less(t, <-othersPlace, int32(flood/2))
+	select {
+	case place := <-othersPlace:
+		// Behind the whole flood it would be about 50: the rest of the flood would have given up by then.
+		require.Less(t, place-begunBeforeOthers.Load(), int32(10))
+	case <-time.After(2 * headerTimeout):
+		require.Fail(t, "no other address got a turn")
+	}
 }
