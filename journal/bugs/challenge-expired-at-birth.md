@@ -10,6 +10,7 @@
 Replicas still get its own reading, since they count on from each other's. No format changes.
 
 **A second reader's find** (a model, by reading). That peer can be a follower too, and the one that is behind, or emptied and in no epoch. Its epoch is now taken only if it has one, and has applied as many verdicts.
-If both followers have missed the epoch, the old one is still told until the second, which hears the leader, has caught up.
+If both followers had missed the epoch, the old one was still told until the second had caught up. So from cluster version 5 a follower that hears a leader in another epoch tells the other replicas that epoch and its time, beside its own.
+That adds about 20 bytes to its announcements, and only while it is behind.
 
-**Tests.** `TestAFollowerThatMissedAnEpochRelaysThePresentOne` and `TestARelayTakesNoEpochFromAFollowerThatIsBehindIt`.
+**Tests.** `TestAFollowerThatMissedAnEpochRelaysThePresentOne`, `TestARelayTakesNoEpochFromAFollowerThatIsBehindIt` and `TestTheLeadersEpochPassesThroughTwoFollowersThatHaveMissedIt`. The last passes announcements by hand: that case was never seen on a cluster.

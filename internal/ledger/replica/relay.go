@@ -6,11 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
 )
+
+var announcingLeadersEpoch = version.Since(version.V5, "the leader's epoch passing through two followers")
 
 // towardsLeader names the peer that coordinators' requests are passed on to, or nobody. That is the
 // leader if this replica hears it, and otherwise a follower that does.
@@ -39,13 +42,23 @@ func (r *Replica) relayedClock(own *rpc.Announcement, next string) clock.Reading
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	told, b := own.Clock, m.announcements[next]
-	if b.value == nil || b.value.Clock.Epoch == told.Epoch {
-		return told
-	}
-	if b.value.Leader || b.value.Clock.Epoch != 0 && b.value.Verdicts >= own.Verdicts {
+	switch {
+	case b.value == nil:
+	case b.value.LeadersEpoch != 0:
+		told.Epoch, told.Ledger = b.value.LeadersEpoch, b.value.LeadersTime+time.Since(b.at)
+	case b.value.Clock.Epoch == told.Epoch:
+	case b.value.Leader || b.value.Clock.Epoch != 0 && b.value.Verdicts >= own.Verdicts:
 		told.Epoch, told.Ledger = b.value.Clock.Epoch, b.value.Clock.Ledger+time.Since(b.at)
 	}
 	return told
+}
+
+// addLeadersEpoch is for an announcement to another replica, which may relay through this one and have missed the same epoch.
+// Clock stays this replica's own, since replicas count on from each other's.
+func (r *Replica) addLeadersEpoch(own *rpc.Announcement, leader string) {
+	if present := r.relayedClock(own, leader); present.Epoch != own.Clock.Epoch {
+		own.LeadersEpoch, own.LeadersTime = present.Epoch, present.Ledger
+	}
 }
 
 // answerRelayed passes a coordinator's request on towards the leader, or carries it out if this replica leads.

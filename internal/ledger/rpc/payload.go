@@ -37,6 +37,9 @@ type Announcement struct {
 	Run uint64
 	// FirstUnshipped is the first entry that the backup lacks, if this is a leader that knows. It and Measured.Unable are 0 before cluster version 5.
 	FirstUnshipped uint64
+	// LeadersEpoch and LeadersTime are set if it hears a leader whose epoch it has not applied. They are 0 before cluster version 5.
+	LeadersEpoch uint64
+	LeadersTime  time.Duration
 }
 
 // Encode returns the announcement's payload.
@@ -52,8 +55,11 @@ func (b Announcement) Encode() []byte {
 	}
 	if b.Run != 0 {
 		payload = codec.AppendUvarints(payload, b.Run, uint64(b.Measured.Apply))
-		if b.FirstUnshipped != 0 || b.Measured.Unable != 0 {
+		if b.FirstUnshipped != 0 || b.Measured.Unable != 0 || b.LeadersEpoch != 0 {
 			payload = codec.AppendUvarints(payload, b.FirstUnshipped, uint64(b.Measured.Unable))
+		}
+		if b.LeadersEpoch != 0 {
+			payload = codec.AppendUvarints(payload, b.LeadersEpoch, uint64(b.LeadersTime))
 		}
 	}
 	return payload
@@ -76,6 +82,9 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 	}
 	if r.Len() > 0 {
 		b.FirstUnshipped, b.Measured.Unable = r.Uvarint(), placement.Duties(r.Uvarint())
+	}
+	if r.Len() > 0 {
+		b.LeadersEpoch, b.LeadersTime = r.Uvarint(), time.Duration(r.Uvarint())
 	}
 	return b, r.Close()
 }
