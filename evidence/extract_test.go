@@ -61,7 +61,7 @@ func TestAnExtractVerifiesAloneAndShowsNobodyElse(t *testing.T) {
 func TestAnExtractHoldsOnlyWhatItSaysItSelects(t *testing.T) {
 	s := newService(t)
 	saved := s.bet("alice", "bob")[0].SavedAt
-	s.careless = true
+	s.careless, s.nowMs = true, saved.UnixMilli()
 	for _, selected := range []evidence.Selection{ofAlice, {Region: "US-UT"}, {Context: "alice"}, {From: saved.Add(time.Hour)}, {To: saved}} {
 		s.requireFlaw(s.extract(selected), evidence.VerifyOptions{}, "not among those that the extract says it selects")
 	}

@@ -46,6 +46,10 @@ func (o *ExtractOptions) begin(ctx context.Context, service *client.Client) (*ap
 		if err != nil {
 			return nil, nil, err
 		}
+		if now := time.UnixMilli(checkpoint.Head.ReadMs).UTC(); o.To.After(now) {
+			return nil, nil, fmt.Errorf("the period has not ended, so its extract would not verify: the service's time is %s. Give an earlier end, or none for all verdicts so far",
+				now.Format(time.RFC3339))
+		}
 		search, err := beginSignedSearch(ctx, service, &o.Selection, checkpoint.Head.Seq)
 		if err != nil || search.manifest == "" {
 			return checkpoint, search, err

@@ -136,5 +136,16 @@ func TestAnExtractIsNotCompleteIfItsCheckpointIsFromBeforeItsPeriodEnds(t *testi
 	read, complete := time.UnixMilli(s.head().TimeMs), evidence.VerifyOptions{}
 	_, err := s.verify(s.extract(evidence.Selection{Subject: "alice", To: read}), complete)
 	require.NoError(t, err)
-	s.requireFlaw(s.extract(evidence.Selection{Subject: "alice", To: read.Add(time.Second)}), complete, "before its period ends")
+
+	var file bytes.Buffer
+	unended := evidence.ExtractOptions{Selection: evidence.Selection{Subject: "alice", To: read.Add(time.Second)}}
+	_, err = evidence.Extract(t.Context(), s.client(), &file, unended)
+	require.ErrorContains(t, err, "the period has not ended")
+	require.Zero(t, file.Len())
+	unended.Checkpoint = s.checkpoint()
+	_, err = evidence.Extract(t.Context(), s.client(), &file, unended)
+	require.NoError(t, err)
+	s.requireFlaw(file.Bytes(), complete, "before its period ends")
+	_, err = s.verify(file.Bytes(), evidence.VerifyOptions{AllowIncomplete: true})
+	require.NoError(t, err)
 }
