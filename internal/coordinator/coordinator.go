@@ -13,7 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/fair"
+	"regioncheck/internal/base/memo"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
@@ -70,6 +72,7 @@ type Coordinator struct {
 	metrics              *metrics
 	submitted            submitted
 	unanswered           unanswered
+	detours              *memo.Cache[wire.ChallengeID, time.Time] // when each began
 	lookups, owedLookups *semaphore.Weighted
 	turns                *fair.Turns // for intricate regions
 	planning             *fair.Turns
@@ -97,6 +100,7 @@ func New(q *queue.Queue, config Config) *Coordinator {
 	c.addLines()
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, fair.NewTurns(intricateLimits()), semaphore.NewWeighted(maxLookups)
 	c.owedLookups = semaphore.NewWeighted(maxOwedLookups)
+	c.detours = memo.New[wire.ChallengeID, time.Time](detourBytes, api.ChallengeLife)
 	c.planning = newPlanning()
 	c.admission = c.newAdmission()
 	c.metrics = newMetrics(config.Metrics, c.admission)

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/record"
 )
 
@@ -85,4 +87,35 @@ func (c *Coordinator) countedElsewhere(rec *record.Record) error {
 		}
 	}
 	return nil
+}
+
+const (
+	// detourTime lets a caller try the other coordinators, even if one of them is frozen.
+	detourTime = 2 * time.Second
+	// detourBytes remembers over 50,000 challenges.
+	detourBytes = 16 << 20
+)
+
+// detour is for a judged submission. If it may be INCONCLUSIVE only for want of verifiers that are down here, and no other
+// coordinator answers, then either they have all died or this one is cut off. The caller can find out which, so it gets
+// retry-later. One that still comes back after detourTime has found nobody better, and gets its verdict.
+//
+// A watched server's check makes no detour. Its verdict counts against nobody, and a missed slot could.
+func (c *Coordinator) detour(rec *record.Record) error {
+	terms := &rec.Challenge
+	if rec.Judgement.Outcome != api.Inconclusive || !slices.ContainsFunc(rec.Measurements, reportedButDown) || isServer(terms.Context) {
+		return nil
+	}
+	if c.Reach.Answered() || len(enrol.WithRole(c.Catalog.Snapshot(), identity.Coordinator)) < 2 {
+		return nil
+	}
+	began, found := c.detours.Get(terms.ID)
+	if !found {
+		began = time.Now()
+		c.detours.Put(terms.ID, began, 0)
+	}
+	if time.Since(began) >= detourTime || terms.ExpiresMs()-c.Ledger.Now().Ms < detourTime.Milliseconds() {
+		return nil
+	}
+	return web.Unavailable("this coordinator hears neither some verifiers that reported nor any other coordinator: try another")
 }

@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/reach"
+	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -124,6 +127,45 @@ func TestASubmissionWaitsToLearnWhetherALossIsThisCoordinatorsOwn(t *testing.T) 
 				assert.Equal(t, api.CodeUnavailable, codeOf(err), name)
 				assert.Zero(t, r.ledger.proposals.Load(), name)
 			}
+		})
+	}
+}
+
+func (r *rig) enrolCoordinators(names ...string) {
+	r.change(func(tx *catalog.Tx) {
+		for _, name := range names {
+			enrol.Nodes.Put(tx, name, enrol.Node{Spec: api.NodeSpec{Name: name, Role: string(identity.Coordinator)}})
+		}
+	})
+}
+
+func TestACoordinatorThatLosesVerifiersAndEveryPeerSendsTheCallerOnFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		coordinators          []string
+		age                   time.Duration
+		lostThere, goesAround bool
+	}{
+		"the other is silent":          {coordinators: []string{"c1", "c2"}, goesAround: true},
+		"there is no other":            {coordinators: []string{"c1"}},
+		"the other has lost them too":  {coordinators: []string{"c1", "c2"}, lostThere: true},
+		"the challenge would not last": {coordinators: []string{"c1", "c2"}, age: api.ChallengeLife - 3*time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.enrolCoordinators(c.coordinators...)
+			submission := r.measure()
+			r.wait(c.age)
+			r.lose(2)
+			if c.lostThere {
+				r.Reach.NoteSight("c2", r.Sight(true), r.Sight(true), time.Now())
+			}
+			if c.goesAround {
+				r.requireUnavailable(submission)
+				r.requireUnavailable(submission)
+				assert.Zero(t, r.ledger.proposals.Load(), name)
+				r.wait(detourTime)
+			}
+			assert.Equal(t, api.Inconclusive, r.submit(submission).Outcome, name)
 		})
 	}
 }

@@ -376,3 +376,36 @@ func TestADevicesDateAndFlagsOnlyAddDoubts(t *testing.T) {
 		}
 	})
 }
+
+// missChange makes a change that the coordinator does not hear of, while its lease seems to run on.
+func (r *rig) missChange(edit func(*catalog.Tx)) {
+	require.NoError(r.t, catalog.New(r.store).Update(r.t.Context(), func(tx *catalog.Tx) error {
+		edit(tx)
+		return nil
+	}))
+}
+
+func TestACoordinatorThatSleptThroughARotationDoesNotClearTravel(t *testing.T) {
+	for way, send := range map[string]func(*rig, *api.Ask) api.Code{
+		"in a turn": func(r *rig, ask *api.Ask) api.Code {
+			return codeOf(r.send(r.t.Context(), into(r.asks), northline, ask))
+		},
+		"apart": (*rig).refusal,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, rotated := newRig(t), newRig(t)
+			ask := r.askFrom(durango)
+			_, ask.Previous = rotated.prove(rotated.askFrom(recordtest.Denver), fibre)
+			r.wait(time.Second)
+			r.Keys.CatalogRev.Store(r.Catalog.Snapshot().Revision())
+			// The settings stand in for the keys, which are terms too.
+			r.missChange(func(tx *catalog.Tx) {
+				catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed + 1})
+			})
+			assert.Equal(t, api.CodeUnavailable, send(r, ask), way)
+
+			r.Keys.CatalogRev.Store(r.Catalog.Snapshot().Revision())
+			assert.Equal(t, api.CodeBadPrevious, send(r, ask), "%s: the newest keys lack it too", way)
+		})
+	}
+}

@@ -32,6 +32,8 @@ type admitted struct {
 	picked []pick.Choice
 	// slotMs, if set, dates the one challenge of a time slot.
 	slotMs int64
+	// synced says that the catalog has been read from the ledger since the ask came.
+	synced bool
 }
 
 // Issue returns a new challenge for an ask that the service makes for a tenant. It stores nothing.
@@ -53,7 +55,17 @@ func (c *Coordinator) issueApart(ctx context.Context, a *admitted) (_ *api.Chall
 	if err != nil {
 		return nil, err
 	}
-	return c.issueOnCore(ctx, turnWait, a, c.issue)
+	issued, err := c.issueOnCore(ctx, turnWait, a, c.issue)
+	if errors.Is(err, errUnknownPreviousKey) {
+		if _, failure := c.Catalog.Sync(ctx); failure == nil {
+			a.synced = true
+			issued, err = c.issueOnCore(ctx, turnWait, a, c.issue)
+		}
+	}
+	if errors.Is(err, errUnknownPreviousKey) {
+		return nil, web.Unavailable(err.Error())
+	}
+	return issued, err
 }
 
 // issueOnCore gives an ask that has its shapes a core and a plan, and then calls issue.
@@ -107,17 +119,18 @@ func (c *Coordinator) answerAsk(call web.Call) {
 	if err == nil {
 		a.plan, err = c.planForPicks(noWait, a)
 	}
-	if errors.Is(err, noWait.Err()) || err == nil && a.shapes.intricate() {
+	var issued *api.Challenge
+	intricate := err == nil && a.shapes.intricate()
+	if err == nil && !intricate {
+		issued, err = c.issue(a)
+	}
+	if intricate || errors.Is(err, noWait.Err()) || errors.Is(err, errUnknownPreviousKey) {
 		go call.AnswerApart(func(ctx context.Context) (any, error) {
 			issued, err := c.issueApart(ctx, a)
 			c.countAsk(call.Tenant, ask.Region, err)
 			return issued, err
 		})
 		return
-	}
-	var issued *api.Challenge
-	if err == nil {
-		issued, err = c.issue(a)
 	}
 	c.countAsk(call.Tenant, ask.Region, err)
 	call.Answer(issued, err)

@@ -121,6 +121,9 @@ func (c *Coordinator) takeNews(p *pending, news *roster.Attendance) (bool, error
 	if err == nil && p.restsOnDisputedLoss() {
 		err = web.Unavailable("this coordinator is still finding out whether a verifier's clock has lost time, or its own has gained")
 	}
+	if err == nil && anyDown {
+		err = c.detour(p.Record)
+	}
 	return true, err
 }
 

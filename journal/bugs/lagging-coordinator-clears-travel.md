@@ -13,6 +13,7 @@ The verdict's date could not tell the two cases apart, since an old verdict that
 
 **Cost.** While a coordinator is down, each change of the shared keys takes 5.6 s to be answered, and a forced rotation is three of them.
 
-**Left.** A coordinator whose [clock stood still](paused-machine-keeps-its-lease.md) through the rotation can still give that answer, until its next read of the ledger.
+**A paused coordinator.** One whose [clock stood still](paused-machine-keeps-its-lease.md) through the rotation woke with its lease, and could still give that answer (a second reader, a model, by reading).
+So `bad_previous` no longer rests on a lease. It is given only once the catalog has been read from the ledger since the ask came, and the keys have caught up with that. Such an ask waits for one read, which asks that come together share.
 
-**Tests.** "the signing key" in `TestOnceAChangeIsAnsweredNoCoordinatorIssuesAChallengeWithoutIt`, and `TestThePreviousVerdictMustBeTheSubjectsOwn`.
+**Tests.** "the signing key" in `TestOnceAChangeIsAnsweredNoCoordinatorIssuesAChallengeWithoutIt`, `TestThePreviousVerdictMustBeTheSubjectsOwn` and `TestACoordinatorThatSleptThroughARotationDoesNotClearTravel`.

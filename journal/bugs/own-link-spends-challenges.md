@@ -12,6 +12,18 @@ Retry-later in place of the wait was not built: every real death would then have
 
 **Cost.** Submissions in the first moments after a verifier's death wait up to 0.2 s and a round trip longer, or 1.2 s if another coordinator is frozen.
 
-**What cannot be had.** A coordinator that loses some verifiers and every other coordinator at once cannot tell that from their deaths, and signs.
+**If it loses every other coordinator too,** it cannot tell that from their deaths, and used to sign. But the caller can tell, by trying them. So an INCONCLUSIVE that lacks a report which is down here gets retry-later
+while no peer has answered. If the challenge still comes back after 2 s, or would expire by then, it is signed. A watched server's check is signed at once, since that counts against nobody and a missed slot could.
 
-**Test.** `TestASubmissionWaitsToLearnWhetherALossIsThisCoordinatorsOwn`. The tester's case showed the bug on a cluster before the fix, and not after.
+| Option | Why not |
+|---|---|
+| Retry-later until the challenge expires | After a real loss of a zone with the only other coordinator, those checks would wait 30 s and get nothing |
+| Ask the ledger whether the peers run | One that runs may have lost the same verifiers. Both would then refuse |
+| Pass the comparison through the catalog | It writes each second for as long as a verifier and a coordinator are down, and adds its wait to every such loss |
+
+That costs 2 s for the checks in flight when verifiers really die while all other coordinators are down.
+
+**What is left.** Such a coordinator still answers asks, with challenges that are marked `verifiers_down`. An ask has no id by which to know that it has come back, and to refuse all would stop the measuring in a real outage.
+
+**Tests.** `TestASubmissionWaitsToLearnWhetherALossIsThisCoordinatorsOwn` and `TestACoordinatorThatLosesVerifiersAndEveryPeerSendsTheCallerOnFirst`. The tester's case showed the first bug on a cluster before the fix, and not after.
+`TestKnownACoordinatorThatIsAloneIssuesChallengesThatCannotConfirm` shows what is left.

@@ -19,7 +19,7 @@ A judge then refuses that coordinator's earlier challenges, if their own terms h
 **Cost.** A token has about 25 more characters. While a coordinator is down, a change takes 0.25 s and two writes more, and a coordinator's first change after another's may take 0.75 s where it took none.
 A challenge from before the pause cannot be told from one from after it. So a dead coordinator's challenge that is still open when a change to its own terms is answered gets `challenge_expired`. It needs cluster version 5.
 
-**What is left.** The woken coordinator still issues challenges until it next reads the ledger, so a prover may call a verifier in a country that has just been left out.
+**What is left.** The woken coordinator still issues challenges until it next reads the ledger, so a prover may call a verifier in a country that has just been left out (`TestKnownACoordinatorThatWasPausedNamesAVerifierInACountryThatIsLeftOut`).
 By reading, a watched server's entry is read just before the revision that its token gets. If the woken coordinator hears the ledger between the two, that one challenge keeps the server's old terms.
 
 **Tests.** `TestALeaseThatWasWaitedOutGivesNoVerdictOnOldTerms` and `TestARemovedCoordinatorGetsNoVerdictOnOldTerms` in `internal/node`, and `TestASaveThatWasJudgedBeforeTheEndOfALeaseIsRefused` in `internal/ledger/store`.

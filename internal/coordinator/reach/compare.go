@@ -205,3 +205,14 @@ func (m *Monitor) Compared(lost string) bool {
 	c := m.compared.Load()
 	return c != nil && !slices.Contains(c.own.Usable, lost) && !slices.Contains(c.before.Usable, lost)
 }
+
+// Answered reports whether any peer has answered the latest comparison.
+func (m *Monitor) Answered() bool {
+	c := m.compared.Load()
+	for _, value := range m.vouching.Range {
+		if c == nil || !value.(*vouched).askedAt.Before(c.askedAt) {
+			return true
+		}
+	}
+	return false
+}
