@@ -81,3 +81,12 @@ Its callers had never sent a save twice, and it gave only the gap in verdicts be
 | Where do entries wait? | The replicas' own stages, with two new ones: `quorum` and `attest` | A trace would have been a second mechanism, and one that operators lack. An older release shows a dash |
 | How far behind is a follower? | Each host reads its replica's count of verdicts four times a second. The lag is the time since any replica passed that count | The leader's view needs a new metric, so older releases could not be compared. Asking all from one host waits a second for each that is paused |
 | What does a duplicate cost? | The applier counts its share of each entry. Its CPU is the difference between a run that sends every save once and one that sends it twice | Timers in the code would miss the connections, the collector and the followers |
+
+The driver's cut on several machines is a pause of the zone's replicas. That zone's coordinators still reach the new leader, and their open checks are repeated at a neighbour.
+
+## The questions for more machines
+
+One machine cannot carry 100,000 saves a second through five replicas, and loopback has no slow hop.
+
+1. With the cures, does the ledger carry that rate through a zone's loss, and from 200 tenants whose callers repeat? Eight machines are the fewest that give each replica its own, and each site its callers.
+2. Are these also the whole lab's first causes, and what is the next? That takes the last run's 38 stations, 21 coordinators and five replicas. Its load machines were full, so there are 16 and one that leads: 81 machines, and seven spares.
