@@ -95,3 +95,17 @@ func BenchmarkRush(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkFirstSaves is for a profile of a follower's store, with the log's writes and the index's flushes and compactions.
+func BenchmarkFirstSaves(b *testing.B) {
+	for _, tenants := range []int{4, 200} {
+		b.Run(fmt.Sprint(tenants, " tenants"), func(b *testing.B) {
+			r := newRush(b, tenants)
+			var applying time.Duration
+			for b.Loop() {
+				applying += r.apply(false)
+			}
+			b.ReportMetric(float64(applying)/float64(b.N*rushEntry), "ns/first")
+		})
+	}
+}

@@ -1,21 +1,26 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/protocol/wire"
 )
 
 // A challenge's id begins with its time of issue, so the ids of an entry fall in a few slots. The index has one
-// key for each slot, entry and tenant. Its value lists the ids (24), each with its sequence number (8).
+// key for each slot and entry. Its value lists the ids (24), each with its sequence number (8) and its tenant.
+// A key may also end in a name, which then stands for the tenant of all its rows. Layout 5 had only those.
 const (
 	// A slot holds the challenges that were issued in the same 256 ms.
-	slotBits  = 8
-	idSize    = len(wire.ChallengeID{})
+	slotBits = 8
+	idSize   = len(wire.ChallengeID{})
+	// idRowSize leaves out the tenant.
 	idRowSize = idSize + 8
 	// keepSlots is how many slots stay in memory. They cover more than a challenge's life. The number affects only speed.
 	keepSlots = 35_000 >> slotBits
@@ -23,28 +28,45 @@ const (
 
 func slotOf(id wire.ChallengeID) uint64 { return uint64(id.IssuedMs()) >> slotBits }
 
-func idsKey(b []byte, slot, index uint64, tenant string) []byte {
-	return append(appendNumber(appendNumber(append(b, tableIDs), slot), index), tenant...)
+func idsKey(b []byte, slot, index uint64, name string) []byte {
+	return append(appendNumber(appendNumber(append(b, tableIDs), slot), index), name...)
 }
 
-func splitIDsKey(key []byte) (index uint64, tenant []byte) { return lastNumber(key[:17]), key[17:] }
+func splitIDsKey(key []byte) (index uint64, name []byte) { return lastNumber(key[:17]), key[17:] }
 
 func appendIDRow(b []byte, id wire.ChallengeID, seq uint64) []byte {
 	return appendNumber(append(b, id[:]...), seq)
 }
 
-func findIDRow(rows []byte, id wire.ChallengeID) (seq uint64, found bool) {
-	for ; len(rows) >= idRowSize; rows = rows[idRowSize:] {
-		if wire.ChallengeID(rows) == id {
-			return binary.BigEndian.Uint64(rows[idSize:]), true
+// idRows yields each id in a value, with its sequence number and tenant. The name is that which ends its key, if any does.
+func idRows(rows, name []byte) iter.Seq2[wire.ChallengeID, filing] {
+	return func(yield func(wire.ChallengeID, filing) bool) {
+		for len(rows) >= idRowSize {
+			id, at := wire.ChallengeID(rows), filing{name, binary.BigEndian.Uint64(rows[idSize:])}
+			rows = rows[idRowSize:]
+			if len(name) == 0 {
+				r := codec.NewReader(rows)
+				at.tenant, rows = r.Bytes(), r.Rest()
+			}
+			if !yield(id, at) {
+				return
+			}
 		}
 	}
-	return 0, false
+}
+
+func findIDRow(rows, name []byte, wanted wire.ChallengeID) (_ filing, found bool) {
+	for id, at := range idRows(rows, name) {
+		if id == wanted {
+			return filing{bytes.Clone(at.tenant), at.seq}, true
+		}
+	}
+	return filing{}, false
 }
 
 // A filing says where a challenge's verdict is. Its seq is 0 if the verdict arrived in a snapshot, already packed.
 type filing struct {
-	tenant string
+	tenant []byte
 	seq    uint64
 }
 
@@ -111,9 +133,9 @@ func (r *recent) load(index *pebble.DB, slot uint64) error {
 	digests := make(map[uint64]hint, max(len(r.slots[slot-1]), len(r.slots[slot-2])))
 	if err := scanSlot(index, slot, func(it *pebble.Iterator) error {
 		for it.First(); it.Valid(); it.Next() {
-			entryIndex, _ := splitIDsKey(it.Key())
-			for rows := it.Value(); len(rows) >= idRowSize; rows = rows[idRowSize:] {
-				digests[digestOf(wire.ChallengeID(rows))] = newHint(entryIndex, 0)
+			entryIndex, name := splitIDsKey(it.Key())
+			for id := range idRows(it.Value(), name) {
+				digests[digestOf(id)] = newHint(entryIndex, 0)
 			}
 		}
 		return nil

@@ -101,7 +101,7 @@ func (x *index) open() (Applied, error) {
 	var applied Applied
 	var current bool
 	_, err = get(x.DB, []byte{tableLayout}, func(value []byte) error {
-		current = bytes.Equal(value, []byte{indexLayout})
+		current = bytes.Equal(value, []byte{indexLayout}) || bytes.Equal(value, []byte{extendedLayout})
 		return nil
 	})
 	used, failure := get(x.DB, []byte{tableApplied}, func(value []byte) (err error) {

@@ -17,7 +17,7 @@ const (
 	tableEpoch    = 'e' // log index at which an epoch starts -> nothing
 	tableFlush    = 'f' // nothing -> nothing, to give a flush something to write
 	tableSum      = 'g' // nothing -> the stateSum
-	tableIDs      = 'i' // slot of issue, log index, tenant -> the ids and sequence numbers of that entry's verdicts
+	tableIDs      = 'i' // slot of issue, log index -> the ids, sequence numbers and tenants of that entry's verdicts
 	tableKey      = 'k' // catalog key -> revision, and whether it is live
 	tableEntry    = 'l' // log index -> step
 	tableRevision = 'r' // revision, catalog key -> whether it is live, and the value
@@ -26,8 +26,9 @@ const (
 	tableRun      = 'v' // tenant, last sequence number -> the run of its verdicts in one entry
 )
 
-// indexLayout changes with the layout of any table. An index of another is made again from the log.
-const indexLayout = 5
+// indexLayout changes with the layout of any table. An index of another is made again from the log, but for one of
+// extendedLayout, whose rows are all still read.
+const indexLayout, extendedLayout = 6, 5
 
 func appendNumber(b []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(b, n) }
 

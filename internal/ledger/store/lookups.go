@@ -87,10 +87,8 @@ func (l *Lookups) findID(id wire.ChallengeID, known *recollection) (at filing, f
 	s, slot, index := l.store, slotOf(id), known.probably
 	search := func(it *pebble.Iterator) error {
 		for valid := it.First(); valid && !found; valid = !found && it.Next() {
-			if at.seq, found = findIDRow(it.Value(), id); found {
-				_, tenant := splitIDsKey(it.Key())
-				at.tenant = string(tenant)
-			}
+			_, name := splitIDsKey(it.Key())
+			at, found = findIDRow(it.Value(), name, id)
 		}
 		return nil
 	}
@@ -120,10 +118,10 @@ func (l *Lookups) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool,
 			return err
 		}
 		at, filed, err := l.findID(id, &known)
-		if !filed || at.seq <= snap.heads[at.tenant].seq {
+		if !filed || at.seq <= snap.heads[string(at.tenant)].seq {
 			return err
 		}
-		return s.scanVerdictsBy(l.runs.scan, at.tenant, snap, func(c *cursor) error {
+		return s.scanVerdictsBy(l.runs.scan, string(at.tenant), snap, func(c *cursor) error {
 			if !c.seek(at.seq) || c.seq() != at.seq {
 				return nil // It has just been packed.
 			}

@@ -178,7 +178,7 @@ func (s *Store) load() error {
 		return err
 	}
 	s.applied.Store(&applied)
-	s.applier.saver = saver{tenants: map[string]*tenantLog{}, groups: map[idGroup]int{}}
+	s.applier.saver = saver{tenants: map[string]*tenantLog{}, groups: map[uint64]int{}}
 	s.recent.slots = map[uint64]map[uint64]hint{}
 	s.tail.first = applied.Index + 1
 
