@@ -1,16 +1,18 @@
 # A server that was never confirmed is not scored for moved data
 
-**Closed.** [Statements now sign only measurements](../measured-statements.md). Such a server has no confirmed time, and its bound follows from its clean slots. It gets no alert.
-
 **Found by** the tester of the clients (a model), on a cluster.
 
-**How it shows.** An `unprovable` server had 5% of its blocks 25 ms away, and was not flagged in 30 slots. Its statement truly counts no slot.
+**How it showed.** An `unprovable` server had 5% of its blocks 25 ms away, and was not flagged in 30 slots. Its statement was true: [it has no confirmed time and no clean slot](../measured-statements.md).
 
-**Cause.** `scoreSlot` skips a slot that has neither witnesses nor anchors.
+**Cause.** A slot was scored only by the server's witnesses, or by its own anchors if it was CONFIRMED. A host that submits three reports has neither. [An earlier fix](witnesses-not-picked.md) had gone when statements stopped signing alerts.
 
-**Fixed** where the nearest verifiers anchor the site, and the server is only not CONFIRMED: [they now score it](witnesses-not-picked.md). A second developer (a model) found no way round the rest of the argument below.
+**Fix.** From cluster version 5 a slot with no witness is scored by its own two best anchors, unless it is REJECTED. An anchor's limit leaves an honest answer 50 km to spare, whatever the outcome.
+The host chooses which reports to submit, but with 5% abroad a verifier is lucky in one slot of 90, and a slow slot undoes three lucky ones. One liar could make itself the only anchor of an honest server, so a lone anchor is not heard if a single verifier disputes the site.
 
-It was open where none does. Scoring such slots as others are is not enough: on busy cores an honest server had slow answers in most of them too.
-A report has one count, of the answers over its limit. Where no verifier is an anchor, that limit is less than 0.5 ms above an honest answer, so the count cannot tell 0.1 ms of delay from 25 ms. No rule over today's reports can do better.
+**Cost.** An honest server that has an anchor and is never confirmed [can raise the alert](lossy-link-flagged.md) on a bad route, as a confirmed one can.
 
-**What is left to try.** Give verifiers that cannot anchor the site a limit from the site's distance, as `too_far` has. Passes and reports would have to say which kind of limit they carry.
+**What is left.** A site that no verifier anchors is not scored. Nor is a host that submits only reports that are no anchors, or one anchor and a report that disputes its site.
+A report has one count, of the answers over its limit. Without an anchor that limit is less than 0.5 ms above an honest answer, so the count cannot tell 0.1 ms of delay from 25 ms, and on busy cores an honest server had slow answers in most slots.
+No rule over today's reports can do better. Verifiers would need a second limit, from the site's distance, and a second count in their reports. That has not been tried.
+
+**Tests.** `TestAHostThatKeepsItsSlotsFromBeingConfirmedIsFlaggedForMovedData` and `TestALiarThatMakesItselfTheOnlyAnchorFlagsNobody`. The tester's case was not played again. `TestKnownMovedDataRaisesNoAlertWhereNoVerifierIsAnAnchor` shows what is left.

@@ -14,3 +14,5 @@ A host that still gets through can also submit only its lucky slots, and so stay
 
 **Left to try.** In such an outage, save the slots whose challenges were given out, and count those without a verdict as missed. That is safe only where the submission is sure to get through, so not for the balancer.
 Where verifiers are lacking, the host could submit no reports instead, which is excused too. It was not built for that reason.
+
+**The alert** still leaves such slots out, or every outage would flag honest servers. `TestKnownSlotsThatAreWithheldInAnOutageRaiseNoAlert` shows that.

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/worker/watch/state"
 )
+
+var scoringUnconfirmed = version.Since(version.V5, "alerts for slow slots that are not CONFIRMED")
 
 // answersOf returns what a verdict shows of the slot whose moment it had.
 func answersOf(rec *record.Record, momentMs int64) *state.Answers {
@@ -26,7 +29,7 @@ func answersOf(rec *record.Record, momentMs int64) *state.Answers {
 			answers.Slow[verifier] = state.AllSlow
 		}
 	}
-	if rec.Judgement.Outcome == api.Confirmed {
+	if rec.Judgement.Outcome != api.Rejected {
 		answers.Anchors = bestAnchors(rec)
 	}
 	return answers

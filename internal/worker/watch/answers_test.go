@@ -39,5 +39,7 @@ func TestOnlyAnAnchorIsAWitnessAndAMissingReportIsSlow(t *testing.T) {
 	measured("best", 100*time.Microsecond)
 	assert.Equal(t, state.Witnesses{"best", "anchor"}, answersOf(rec, 1).Anchors)
 	rec.Judgement.Outcome = api.Inconclusive
+	assert.Equal(t, state.Witnesses{"best", "anchor"}, answersOf(rec, 1).Anchors)
+	rec.Judgement.Outcome = api.Rejected
 	assert.Zero(t, answersOf(rec, 1).Anchors)
 }

@@ -25,7 +25,7 @@ type Answers struct {
 	MomentMs int64
 	// Slow has the number of slow answers at each verifier that was picked and healthy. A missing report has AllSlow.
 	Slow map[string]uint8
-	// Anchors are the best two, if it was CONFIRMED.
+	// Anchors are the best two, unless it was REJECTED. Only a CONFIRMED's become witnesses.
 	Anchors Witnesses
 }
 

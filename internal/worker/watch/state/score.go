@@ -59,7 +59,9 @@ func (s *Server) scoreSlot(v *Verdict, x *Outages) {
 	if s.Confirmation.Border == v.Asked.Border { // Under another, a witness may be outside, or so near it that every honest answer is slow.
 		slow = answers.slowAt(s.witnesses())
 	}
-	if len(slow) == 0 {
+	// A host can keep every slot from being CONFIRMED, so that is not required. But one liar can make itself a lone anchor.
+	loneLiar := v.Outcome != api.Confirmed && answers.Anchors[1] == "" && v.Disputed
+	if len(slow) == 0 && !loneLiar {
 		slow = answers.slowAt(answers.Anchors)
 	}
 	if len(slow) == 0 || x.touchSlot(slots, answers.MomentMs) {
