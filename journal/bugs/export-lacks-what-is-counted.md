@@ -14,6 +14,11 @@ The other cure was to count from the first verdict after the label. Then a host 
 
 A first version took the longer interval from what a version remembers of its last shortening. That missed a REJECTED from before a removal or two shortenings, and gave a customer up to two days of its predecessor's other verdicts. Now the interval is looked up for the REJECTED alone.
 
-**Still open.** If a CONFIRMED ended a REJECTED, and the server then got the label with a new key or position, the export has only the REJECTED. The customer works out more time outside than is signed. The cure would show it an earlier machine's confirmations. `TestKnownAnExportLacksTheConfirmationThatEndedAnEarlierRejection` shows it.
+**A REJECTED that had ended.** If a CONFIRMED ended one, and the server then got the label with a new key or position, the export had only the REJECTED. So did one with a shorter interval. The customer worked out more time outside than was signed.
+To add the CONFIRMED would have shown it more of an earlier machine. The export now leaves that REJECTED out, which costs one search of the server's verdicts between it and the label.
+It does so only for a CONFIRMED that was surely in force: under the REJECTED's border, which did not change within a minute, and under the enrolment and commitment of its time. Any doubt keeps the REJECTED, so no export hides time outside.
 
-**Test.** `TestACustomerHasTheVerdictsThatStillCountWhenItGetsAServer`, `TestACustomerHasARejectionFromBeforeARemoval`.
+**What is left.** A CONFIRMED under another border can end a REJECTED too, if its discs are judged again. The export then still has that REJECTED, which counts only if the first border is put back within its two intervals.
+
+**Tests.** `TestACustomerHasTheVerdictsThatStillCountWhenItGetsAServer`, `TestACustomerHasARejectionFromBeforeARemoval` and `TestACustomerHasNoRejectionThatAConfirmationHadEnded`.
+`TestKnownAnExportHasARejectionThatAConfirmationUnderAnotherBorderEnded` shows what is left.

@@ -8,6 +8,10 @@
 
 **Fix.** Every new border or commitment ends the last check, so does any later REJECTED, and an unread verdict revives nothing.
 
-**Cost.** After a new border, an unprovable server is `silent` with the cause `new` until its next check, as a confirmed one is. That raises no alert. The border of an unproven check is not stored, so a border that is dated before a stored progress, but saved after it, still leaves that check counting.
+**Cost.** After a new border, an unprovable server is `silent` with the cause `new` until its next check, as a confirmed one is. That raises no alert.
 
-**Test.** `TestACheckThatProvedNothingEndsWithItsTerms`, `TestNoEditChangesWhatIsSignedOfAServerAbroad`. `TestKnownACheckOutlastsABorderThatIsSavedLate` shows what is left. Comparing the border's date with the check's would miss a check that came between the date and the save, so the cure is to store the check's border, in a new format.
+**A border that is saved late.** The border of an unproven check was not stored. So one that was dated before a stored progress, but saved after it, left that check counting.
+From cluster version 5 the server's memory has 63 bits of that border's hash, which takes 9 bytes more. Comparing the border's date with the check's would have missed a check that came between the date and the save.
+They are in a field that 0.7.0 used for a count and 0.8.0 skips, since the record's one optional tail is taken.
+
+**Tests.** `TestACheckThatProvedNothingEndsWithItsTerms`, `TestNoEditChangesWhatIsSignedOfAServerAbroad` and `TestACheckEndsWithABorderThatIsSavedLate`.

@@ -9,10 +9,13 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/worker/watch/state"
 )
+
+var markedChecks = version.Since(version.V5, "the border of a server's check that proved nothing")
 
 // border is the version of a region that was in force from some time.
 type border struct {

@@ -401,3 +401,44 @@ func TestASearchForALabelsServersKeepsItsProgress(t *testing.T) {
 	_, err := search(10)
 	require.ErrorIs(t, err, context.DeadlineExceeded, "what it had found may have been lost")
 }
+
+func TestACustomerHasNoRejectionThatAConfirmationHadEnded(t *testing.T) {
+	moved := api.ServerChange{Labels: []string{"acme"}, Position: &api.Point{Lat: 39, Lon: -105}}
+	confirm := func(r *rig) { require.Equal(r.t, api.Confirmed, r.check("a", honest)) }
+	for name, each := range map[string]struct {
+		between  func(*rig)
+		edit     api.ServerChange
+		exported []uint64
+	}{
+		"and a new position":     {confirm, moved, nil},
+		"and a shorter interval": {func(r *rig) { confirm(r); r.fail(time.Minute) }, api.ServerChange{Labels: moved.Labels, IntervalSeconds: 5}, nil},
+		"and another rejection":  {func(r *rig) { confirm(r); r.check("a", casper) }, moved, []uint64{3}},
+		"a check with no proof":  {func(r *rig) { r.check("a", distant) }, moved, []uint64{1}},
+		"a confirmation that an edit overtook": {func(r *rig) {
+			terms := r.asked("a")
+			r.change("a", api.ServerChange{Position: &api.Point{Lat: 40, Lon: -105}})
+			require.Equal(r.t, api.Confirmed, r.check("a", attempt{terms: terms}))
+		}, moved, []uint64{1}},
+		"a confirmation that a border overtook": {func(r *rig) {
+			r.draw(1)
+			r.fail(time.Second)
+			confirm(r) // It is under the first border.
+			r.fail(time.Second)
+			r.draw(0)
+		}, moved, []uint64{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			fromMs := r.NowMs()
+			r.enrol("a")
+			require.Equal(t, api.Rejected, r.check("a", casper))
+			r.fail(time.Second)
+			each.between(r)
+			r.fail(time.Second)
+			r.change("a", each.edit)
+			r.fail(time.Second)
+			assert.Equal(t, each.exported != nil, r.stated("acme", fromMs).StateMs[api.StateOutside] > 0)
+			assert.Equal(t, each.exported, r.exported())
+		})
+	}
+}

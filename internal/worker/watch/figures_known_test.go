@@ -45,31 +45,22 @@ func TestKnownAProlongedRejectionCountsIfAnEarlierReleaseEndedItsDay(t *testing.
 	knowntest.Fails(t, "rejection-from-before-the-upgrade", func(t require.TestingT) { require.Equal(t, 2*interval.Milliseconds(), outsideMs) })
 }
 
-func TestKnownACheckOutlastsABorderThatIsSavedLate(t *testing.T) {
+func TestKnownAnExportHasARejectionThatAConfirmationUnderAnotherBorderEnded(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
 	r.enrol("a")
-	require.Equal(t, api.Inconclusive, r.check("a", distant))
-	r.fail(2 * time.Second)
-	require.NoError(t, r.storeNow(t.Context(), cobalt))
-	r.fail(-time.Second) // The border is dated a second before it is saved.
 	r.draw(1)
-	r.fail(time.Hour)
-	unprovableMs := r.stated("", fromMs).StateMs[api.StateUnprovable]
-	knowntest.Fails(t, "measured-under-an-old-border", func(t require.TestingT) { require.EqualValues(t, 2000, unprovableMs) })
-}
-
-func TestKnownAnExportLacksTheConfirmationThatEndedAnEarlierRejection(t *testing.T) {
-	r := newRig(t)
-	fromMs := r.NowMs()
-	r.enrol("a")
-	require.Equal(t, api.Rejected, r.check("a", casper))
+	r.fail(time.Second)
+	require.Equal(t, api.Rejected, r.check("a", attempt{at: casper.at, terms: r.asked("a")}))
+	r.fail(time.Second)
+	r.draw(0)
 	r.fail(time.Second)
 	require.Equal(t, api.Confirmed, r.check("a", honest))
 	r.fail(time.Second)
+	r.draw(1)
 	r.change("a", api.ServerChange{Labels: []string{"acme"}, Position: &api.Point{Lat: 39, Lon: -105}})
 	r.fail(time.Second)
 	require.Zero(t, r.stated("acme", fromMs).StateMs[api.StateOutside])
 	exported := r.exported()
-	knowntest.Fails(t, "export-lacks-what-is-counted", func(t require.TestingT) { require.NotEqual(t, []uint64{1}, exported) })
+	knowntest.Fails(t, "export-lacks-what-is-counted", func(t require.TestingT) { require.Empty(t, exported) })
 }

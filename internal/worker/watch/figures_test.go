@@ -132,3 +132,20 @@ func TestARejectionThatAnEarlierReleaseProlongedCountsByItsOwnInterval(t *testin
 		assert.Equal(t, interval.Milliseconds(), statement.StateMs[api.StateOutside])
 	}
 }
+
+// The border is dated before a progress that is stored without it. The check may even have come after that date.
+func TestACheckEndsWithABorderThatIsSavedLate(t *testing.T) {
+	for _, late := range []time.Duration{time.Second, 3 * time.Second} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("a")
+		r.fail(5 * time.Second)
+		require.Equal(t, api.Inconclusive, r.check("a", distant))
+		r.fail(2 * time.Second)
+		require.NoError(t, r.storeNow(t.Context(), cobalt))
+		r.fail(-late)
+		r.draw(1)
+		r.fail(time.Hour)
+		assert.EqualValues(t, 2000, r.stated("", fromMs).StateMs[api.StateUnprovable], late)
+	}
+}

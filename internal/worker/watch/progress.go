@@ -143,6 +143,9 @@ func (f *fold) take(s *server, v *state.Verdict, rec *record.Record) {
 	if !measuredDays.On(f.snapshot.Version()) {
 		m.ForgetUnclean()
 	}
+	if !markedChecks.On(f.snapshot.Version()) {
+		m.Pace.Under = 0
+	}
 	if f.passed != nil && before.Proven() && before.Standing != m.Standing(m.AtMs, f.outagesOf(s)) {
 		f.judge.mu.Lock()
 		f.passed.add(xxhash.Sum64String(s.Name), before)

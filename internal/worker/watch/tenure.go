@@ -9,7 +9,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/verdict"
@@ -69,6 +68,11 @@ func (t tenure) has(c *check, intervalAt func(*check) (ms int64, _ error)) (bool
 	return err == nil && t.start.follows(c, intervalMs), err
 }
 
+// mayLackTheEndOf reports whether a verdict is a REJECTED from before it, and it does not have all that came between.
+func (t tenure) mayLackTheEndOf(c *check) bool {
+	return c.rejected && c.seq < t.after && (c.context != t.context || !t.start.follows(c, t.start.intervalMs))
+}
+
 // tenures are by the server's name.
 type tenures map[string][]tenure
 
@@ -103,62 +107,17 @@ func (all tenures) bytes() (sum int) {
 	return sum
 }
 
-func (all tenures) have(c *check, intervalAt func(*check) (ms int64, _ error)) (bool, error) {
+func (all tenures) have(c *check, past *pastOf) (bool, error) {
 	for _, t := range all[c.subject] {
-		if has, err := t.has(c, intervalAt); has || err != nil {
+		has, err := t.has(c, past.intervalAt)
+		if has && t.mayLackTheEndOf(c) {
+			has, err = past.outlasts(c, t.after)
+		}
+		if has || err != nil {
 			return has, err
 		}
 	}
 	return false, nil
-}
-
-// A formerInterval is that of a former version, which began after a verdict's number.
-type formerInterval struct {
-	after uint64
-	ms    int64
-}
-
-func intervalOf(former *server) formerInterval {
-	return formerInterval{former.Began.Seq, former.Interval().Milliseconds()}
-}
-
-// formerIntervals returns a function that finds the interval of the former version under which a verdict of some tenures' servers
-// was saved. It is safe for concurrent use. The index can lack a whole list of versions, so those are read once for all names.
-func (s *Service) formerIntervals(ctx context.Context, tenant string, of tenures) func(*check) (ms int64, _ error) {
-	unindexed := map[string][]formerInterval{}
-	readUnindexed := sync.OnceValues(func() (cursor string, err error) {
-		if err := s.index(ctx, tenant); err != nil {
-			return "", err
-		}
-		if cursor, err = formerByName.Cursor(ctx, s.Catalog, tenant); err != nil {
-			return "", err
-		}
-		return cursor, formerServers.Each(ctx, s.Catalog, cursor, scoped(tenant, ledger.LastKey), func(_ string, former *server) {
-			if of[former.Name] != nil {
-				unindexed[former.Name] = append(unindexed[former.Name], intervalOf(former))
-			}
-		})
-	})
-	var byName sync.Map // name to a function that reads its intervals once
-	return func(c *check) (ms int64, _ error) {
-		read, _ := byName.LoadOrStore(c.subject, sync.OnceValues(func() (all []formerInterval, _ error) {
-			cursor, err := readUnindexed()
-			if err != nil {
-				return nil, err
-			}
-			err = formerByName.EachBefore(ctx, s.Catalog, tenant, entry.SubjectHash(tenant, c.subject), cursor, func(_ string, former *server) {
-				all = append(all, intervalOf(former))
-			})
-			return append(all, unindexed[c.subject]...), err
-		}))
-		all, err := read.(func() ([]formerInterval, error))()
-		for _, each := range all {
-			if each.after < c.seq {
-				ms = each.ms
-			}
-		}
-		return ms, err
-	}
 }
 
 // eachFormerNamed visits a name's former versions, the oldest first.
@@ -173,7 +132,8 @@ func (s *Service) eachFormerNamed(ctx context.Context, tenant, name string, visi
 type check struct {
 	subject, context, region string
 	seq                      uint64
-	atMs                     int64
+	atMs, dateMs             int64
+	border                   state.Hash
 	rejected                 bool
 }
 
@@ -189,6 +149,7 @@ func checkOf(saved ledger.Saved, timeline steady.Timeline) (c *check, _ error) {
 	return &check{
 		subject: rec.Challenge.Subject, context: strings.TrimSuffix(rec.Challenge.Context, followUpSuffix), region: rec.Challenge.Region,
 		seq: saved.Seq, atMs: timeline.SteadyOf(saved.Tenant, saved.Seq, saved.TimeMs), rejected: rec.Judgement.Outcome == api.Rejected,
+		dateMs: saved.TimeMs, border: rec.Challenge.RegionHash,
 	}, nil
 }
 
@@ -213,7 +174,7 @@ func (s *Service) HasLabel(ctx context.Context, saved ledger.Saved, label string
 	if enrolled {
 		all.add(current, label)
 	}
-	return all.have(c, s.formerIntervals(ctx, saved.Tenant, all))
+	return all.have(c, s.pastOf(ctx, snapshot, saved.Tenant, all))
 }
 
 // Labelled returns the names of the servers that have had a label since a date, and HasLabel for the verdicts saved from then until the call.
@@ -231,13 +192,13 @@ func (s *Service) Labelled(ctx context.Context, tenant, label string, fromMs int
 	for _, current := range servers.All(snapshot, scoped(tenant, "")) {
 		all.add(current, label)
 	}
-	intervalAt := s.formerIntervals(ctx, tenant, all)
+	past := s.pastOf(ctx, snapshot, tenant, all)
 	return slices.Collect(maps.Keys(all)), func(saved ledger.Saved) (bool, error) {
 		c, err := checkOf(saved, timeline)
 		if c == nil {
 			return false, err
 		}
-		return all.have(c, intervalAt)
+		return all.have(c, past)
 	}, nil
 }
 

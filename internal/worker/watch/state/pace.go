@@ -34,6 +34,8 @@ type Pace struct {
 	HeardMs   int64 `json:"heard_ms"`
 	// Fresh says that it has had no check under its terms and border, or none that still counted when its interval was made longer.
 	Fresh bool `json:"fresh,omitzero"`
+	// Under is the border of that check, unless it was CONFIRMED or is from before cluster version 5.
+	Under BorderMark `json:"under,omitzero"`
 	// Late counts the checks since CheckedMs that an edit overtook.
 	Late int `json:"late,omitzero"`
 	// IntervalMs is the one in which its next check is due. It is its terms', unless it was silent when they changed.

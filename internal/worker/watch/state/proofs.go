@@ -121,9 +121,13 @@ func (s *Server) prolongProofs() {
 
 // Redraw takes in the border that is in force. Calling it again with the same one does no harm.
 func (s *Server) Redraw(border Border) {
-	// A Server that has just been loaded has no Border, and only its confirmation tells under which it was checked.
+	// A Server that has just been loaded has no Border, and a new one may be dated before the time that it has reached.
+	// Then only its confirmation, or the mark of another check, tells under which it was checked.
 	redrawn := s.Border != Border{} && s.Border.Hash != border.Hash
 	outdated := s.Confirmation.Border != border.Hash
+	if s.Border == (Border{}) && s.Pace.Under < 0 {
+		redrawn = s.Pace.Under != markOf(border.Hash)
+	}
 	switch {
 	case redrawn, outdated && s.Confirmation.holds(s.AtMs-s.Confirmation.AtMs):
 		s.endChecks()

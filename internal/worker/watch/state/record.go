@@ -35,7 +35,7 @@ func (s *Server) Code(c *compact.Coder) {
 	for i := range compact.List(c, &s.Proofs) {
 		s.Proofs[i].code(c)
 	}
-	s.Score.code(c)
+	s.Score.code(c, &s.Pace.Under)
 	s.Trips.code(c)
 	s.Last.code(c)
 	s.Site.code(c)
@@ -116,7 +116,8 @@ func (r *Reading) code(c *compact.Coder) {
 	}
 }
 
-func (t *Score) code(c *compact.Coder) {
+// code also has Pace.Under, in a place that release 0.8.0 skips.
+func (t *Score) code(c *compact.Coder, under *BorderMark) {
 	compact.Text(c, &t.Witnesses[0])
 	compact.Text(c, &t.Witnesses[1])
 	c.Time(&t.DoneMs)
@@ -130,7 +131,7 @@ func (t *Score) code(c *compact.Coder) {
 		hash   [12]byte
 		list   []struct{}
 	}
-	compact.Int(c, &unused.number)
+	compact.Int(c, under)
 	compact.Int(c, &unused.number)
 	c.Time(&t.LearnsMs)
 	c.Time(&t.EditedMs)

@@ -33,6 +33,8 @@
 package state
 
 import (
+	"encoding/binary"
+	"math"
 	"net/netip"
 
 	"regioncheck/api"
@@ -65,6 +67,11 @@ type Border struct {
 	// Undated is a version that was removed at an unknown time. Checks under it count, but earn no confirmed time.
 	Undated Hash
 }
+
+// A BorderMark stands for a Hash. It is negative, since it is stored where releases up to 0.7.0 had a count.
+type BorderMark = int64
+
+func markOf(border Hash) BorderMark { return int64(binary.BigEndian.Uint64(border[:])) | math.MinInt64 }
 
 // Citation names a verdict. DateMs is only its label, which releases up to 0.5.1 did not keep.
 type Citation struct {

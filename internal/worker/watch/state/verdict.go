@@ -92,6 +92,8 @@ func (s *Server) Take(v *Verdict, x *Outages) (counts Counts) {
 	s.scoreSlot(v, x)
 	if v.Outcome == api.Confirmed {
 		s.confirm(v, v.Slot == nil || counts.Slot != nil && counts.Slot.Clean)
+	} else {
+		s.Pace.Under = markOf(s.Border.Hash)
 	}
 	return counts
 }
