@@ -26,6 +26,23 @@ Distance from a landmark changes no faster than the subject moves, so keeping th
 So the worst case is about 1,420 km/h within a continent. It is a bound, and no chain that reaches it is known: a straight walk at 1.02 times the limit is refused on each of 32 bearings.
 More landmarks would tighten it, but 12 origins already take about 5 kB of an ask's 16.
 
+## Erring towards doubt
+
+The other way was tried later. In place of leaving an origin out, it shrinks the one that needs least to imply another, and drops that other. No chain then beats the limit, and the ring of 13 that shows the bug lets nobody out.
+But it doubts subjects whose every place is true. Each row has 90 honest chains of 200 checks, at 0, 100 and 900 km/h. A vague position is drawn afresh at each check.
+
+| Honest checks | Seconds apart, at most | Chains doubted, leaving out | Shrinking | Checks doubted, shrinking |
+|---|---|---|---|---|
+| Of every kind, as in the property test | 1 or 19 | 0 | 0 | 0 |
+| Timing alone, 600 to 900 km wide | 1 or 19 | 0 | 0 | 0 |
+| A device within its 300 km | 19 | 0 | 75 | 5% |
+| The same | 1 | 0 | 89 | 21% |
+| A device near the edge of its 300 km | 19 | 0 | 90 | 15% |
+| The same | 1 | 0 | 90 | 51% |
+
+The first kind hardly ever needs a thirteenth origin, and timing has room to spare. A subject that stands still in the middle of the ring is refused for 353 s. Forbidding a radius below zero changed little.
+A cleverer merge would doubt fewer, but some: whatever it cuts from the overlap is a place where an honest subject can be, with the same chain. The verdict would also sign a circle that no check had found. So it was not kept.
+
 ## What it costs
 
 A subject at home with a true position has one origin, since its device's circle implies all earlier timing. The property test's cheater fills the list in 214 chains of 300, where I had guessed at under half.

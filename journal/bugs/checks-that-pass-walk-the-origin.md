@@ -14,4 +14,4 @@ position was stale, vague or missing. Before that, any check that passed could m
 **Tests.** `TestNoChainOfChecksPassesASubjectFasterThanTheLimit`, `TestASubjectWhoKeepsToTheLimitIsNeverDoubted`, `TestNoConfirmedCheckClearsTravel` and `TestAFakedDeviceCannotAverageMoreThanTheLimit`.
 
 **Open.** A chain that needs a thirteenth origin forgets one, and can then pass somewhat out of that one's reach (`TestKnownAChainThatNeedsOverTwelveOriginsForgetsAPlace`).
-The design says why no token of bounded size is exact, and how far this goes.
+The design says why no token of bounded size is exact, how far this goes, and what [erring towards doubt](../travel-from-every-place.md#erring-towards-doubt) cost honest subjects when it was tried.
