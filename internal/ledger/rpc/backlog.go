@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,12 +18,12 @@ func (k Kind) spreads() bool { return k == KindAppend || k == KindSave }
 // A backlog has a session's saves and entries, in the order in which they came. No frame is meant for any one connection:
 // each takes the next when its socket has room. So one that has lost a packet or is slow holds up only what it already has.
 type backlog struct {
-	// ready wakes one of the connections that have room, the one that has waited longest.
-	ready chan struct{}
-
 	mu     sync.Mutex
 	frames []waiting
 	bytes  int
+	// takers are in the order in which they first came, and the first that is idle is called. So only as many lanes work as are
+	// needed. BBR paces each at about its own rate, and eight that took turns would each need eight times as long for a frame.
+	takers []taker
 	// share bounds what a connection takes at once, and what waits in its socket.
 	share int
 	// Since the last look, carried bytes have been taken, and keptUp says whether any frame was taken without having stood.
@@ -35,22 +36,36 @@ type waiting struct {
 	since time.Time
 }
 
-func newBacklog() *backlog { return &backlog{ready: make(chan struct{}, 1), share: leastUnsent} }
-
-// wake makes sure that a receiver from the channel will go on, and never waits.
-func wake(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+// A taker is idle if it has room, and waits to be called.
+type taker struct {
+	conn *Conn
+	idle bool
 }
+
+func newBacklog() *backlog { return &backlog{share: leastUnsent} }
 
 func (b *backlog) add(f Frame) {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.frames = append(b.frames, waiting{f, time.Now()})
 	b.bytes += len(f.Payload)
-	b.mu.Unlock()
-	wake(b.ready)
+	b.call()
+}
+
+// call wakes an idle connection if there is work. It needs the lock.
+func (b *backlog) call() {
+	if i := slices.IndexFunc(b.takers, func(t taker) bool { return t.idle }); i >= 0 && len(b.frames) > 0 {
+		b.takers[i].idle = false
+		b.takers[i].conn.wake()
+	}
+}
+
+// leave is for a connection that takes no more. It may just have been called.
+func (b *backlog) leave(c *Conn) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.takers = slices.DeleteFunc(b.takers, func(t taker) bool { return t.conn == c })
+	b.call()
 }
 
 func (b *backlog) size() (frames, bytes int) {
@@ -59,8 +74,8 @@ func (b *backlog) size() (frames, bytes int) {
 	return len(b.frames), b.bytes
 }
 
-// take appends a connection's share to frames, and returns the bound on that.
-func (b *backlog) take(frames []Frame) (_ []Frame, share int) {
+// take appends a connection's share to frames, and returns the bound on that. If frames is then still empty, it will be called.
+func (b *backlog) take(c *Conn, frames []Frame) (_ []Frame, share int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.frames) > 0 && time.Since(b.frames[0].since) < standsAfter {
@@ -75,9 +90,13 @@ func (b *backlog) take(frames []Frame) (_ []Frame, share int) {
 	}
 	b.bytes -= taken
 	b.carried += taken
-	if len(b.frames) > 0 {
-		wake(b.ready)
+	now := taker{conn: c, idle: len(frames) == 0}
+	if i := slices.IndexFunc(b.takers, func(t taker) bool { return t.conn == c }); i >= 0 {
+		b.takers[i] = now
+	} else {
+		b.takers = append(b.takers, now)
 	}
+	b.call()
 	return frames, b.share
 }
 
@@ -91,8 +110,5 @@ func (b *backlog) look(conns int) (carried int, stood bool) {
 	stood = !b.keptUp && len(b.frames) > 0 && time.Since(b.frames[0].since) >= standsAfter
 	b.carried, b.keptUp = 0, false
 	b.share = min(max(1<<bits.Len(uint(carried/4/conns))/2, b.share/2, leastUnsent), mostUnsent)
-	if len(b.frames) > 0 {
-		wake(b.ready) // The last call may have gone to a connection that was just then being retired.
-	}
 	return carried, stood
 }

@@ -56,6 +56,25 @@ func TestAStalledLaneHoldsUpOnlyWhatItHasTaken(t *testing.T) {
 	})
 }
 
+func TestOnlyAsManyLanesWorkAsAreNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog()
+		first, firstEnd := carrierOf(t, b)
+		synctest.Wait()
+		_, secondEnd := carrierOf(t, b)
+		goesTo := func(end *Conn) {
+			synctest.Wait()
+			addEntries(b, 1, 100)
+			_, err := end.Read()
+			require.NoError(t, err)
+		}
+		goesTo(firstEnd)
+		goesTo(firstEnd)
+		first.carry(nil)
+		goesTo(secondEnd)
+	})
+}
+
 func TestAQueueStandsOnlyIfEveryFrameHasWaited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBacklog()
@@ -66,13 +85,13 @@ func TestAQueueStandsOnlyIfEveryFrameHasWaited(t *testing.T) {
 		}
 		looksLike(0, false, "idle")
 		addEntries(b, 3, leastUnsent)
-		b.take(nil)
+		b.take(new(Conn), nil)
 		time.Sleep(watchEvery)
 		looksLike(leastUnsent, false, "a burst")
-		b.take(nil)
+		b.take(new(Conn), nil)
 		looksLike(leastUnsent, true, "what is left of it")
 		looksLike(0, true, "a stall")
-		b.take(nil)
+		b.take(new(Conn), nil)
 		looksLike(leastUnsent, false, "drained")
 	})
 }
@@ -98,6 +117,6 @@ func TestALinkCountsItsBacklog(t *testing.T) {
 		link.Send(KindAppend, make([]byte, leastUnsent))
 	}
 	require.Equal(t, 3*leastUnsent, link.Backlog())
-	link.session.backlog.take(nil)
+	link.session.backlog.take(new(Conn), nil)
 	require.Equal(t, 2*leastUnsent, link.Backlog())
 }

@@ -6,7 +6,6 @@ package rpc
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -134,12 +133,15 @@ type Conn struct {
 	// backlog is the session's, while this connection is one that takes from it.
 	backlog *backlog
 	queued  chan struct{} // wakes Drain
+	// isLane is set before Drain starts.
+	isLane bool
 }
 
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
 // The two ends tell each other the cluster version that they know.
 func NewConn(conn net.Conn, patience time.Duration, known *version.Known) *Conn {
 	limitResending(conn)
+	widenWindow(conn)
 	return &Conn{
 		conn: conn, known: known, queued: make(chan struct{}, 1),
 		reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record),
@@ -249,80 +251,6 @@ func (c *Conn) endAfter(err error) error {
 		return errors.Join(err, HangUp(c.conn))
 	}
 	return nil
-}
-
-// Queue leaves a frame for Drain to send, and never waits.
-func (c *Conn) Queue(f Frame) {
-	c.queueMu.Lock()
-	c.urgent = append(c.urgent, f)
-	c.queueMu.Unlock()
-	wake(c.queued)
-}
-
-// waiting returns how many frames Queue has left.
-func (c *Conn) waiting() int {
-	c.queueMu.Lock()
-	defer c.queueMu.Unlock()
-	return len(c.urgent)
-}
-
-// carry has Drain take from a backlog too, or from none.
-func (c *Conn) carry(b *backlog) {
-	c.queueMu.Lock()
-	defer c.queueMu.Unlock()
-	c.backlog = b
-	wake(c.queued)
-}
-
-// dequeue appends the urgent frames that are to share the next write, and returns the backlog if they leave room for that.
-func (c *Conn) dequeue(frames []Frame) ([]Frame, *backlog) {
-	c.queueMu.Lock()
-	defer c.queueMu.Unlock()
-	for size := 0; len(c.urgent) > 0; c.urgent = c.urgent[1:] {
-		if size >= leastUnsent {
-			return frames, nil
-		}
-		frames = append(frames, c.urgent[0])
-		size += len(c.urgent[0].Payload)
-		c.urgent[0] = Frame{}
-	}
-	return frames, c.backlog
-}
-
-// Drain sends what is queued until ctx ends or a write fails.
-func (c *Conn) Drain(ctx context.Context) {
-	var frames []Frame
-	for unsent := leastUnsent; ; clear(frames) {
-		var b *backlog
-		var ready <-chan struct{}
-		frames, b = c.dequeue(frames[:0])
-		urgent := len(frames)
-		if b != nil {
-			var share int
-			frames, share = b.take(frames)
-			ready = b.ready
-			if share != unsent {
-				unsent = share
-				limitUnsent(c.conn, unsent)
-			}
-		}
-		if len(frames) == 0 {
-			select {
-			case <-c.queued:
-			case <-ready:
-			case <-ctx.Done():
-				return
-			}
-			continue
-		}
-		if c.Write(frames...) != nil {
-			return
-		}
-		// A write returns once the socket has the bytes. To take more before it has sent them would keep that from a lane that is free.
-		if len(frames) > urgent && c.endAfter(awaitRoom(c.conn)) != nil {
-			return
-		}
-	}
 }
 
 // HangUp ends a connection at once. A TLS goodbye could wait for seconds on a frozen peer.

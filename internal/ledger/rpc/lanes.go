@@ -24,6 +24,8 @@ func (l *Link) openLanes(ctx context.Context, s *session) {
 			if err != nil {
 				return // The others, or the old ones, go on.
 			}
+			conn.isLane = true
+			go conn.Drain(ctx)
 			l.join(s, fresh, conn)
 			f, err := conn.Read()
 			for ; err == nil; f, err = conn.Read() {

@@ -99,9 +99,7 @@ func (l *Link) dial(ctx context.Context) (*Conn, error) {
 	}
 	context.AfterFunc(ctx, func() { _ = HangUp(raw) })
 	limitUnsent(raw, leastUnsent)
-	conn := NewConn(raw, patience, &l.id.Version)
-	go conn.Drain(ctx)
-	return conn, nil
+	return NewConn(raw, patience, &l.id.Version), nil
 }
 
 func (l *Link) connect(ctx context.Context) error {
@@ -117,6 +115,7 @@ func (l *Link) connect(ctx context.Context) error {
 	}
 	s := &session{conn: conn, backlog: newBacklog(), number: rand.Uint32(), calls: map[uint64]func(Frame, error){}}
 	conn.carry(s.backlog)
+	go conn.Drain(ctx)
 	defer l.heard(peer.Name, nil)
 	defer l.end(s)
 	// Nothing is sent before the replica has spoken. One of another release would hang up, and its version would go unread.

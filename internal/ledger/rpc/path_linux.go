@@ -47,6 +47,20 @@ func limitUnsent(conn net.Conn, bytes int) {
 	onSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) }) // it affects only speed
 }
 
+// firstWindow is about what the peak has on its way between two zones.
+const firstWindow = 2 << 20
+
+// widenWindow lets the peer of a new connection send firstWindow as soon as its own congestion control does. Linux would take ten
+// round trips or more to offer that, and all lanes would wait for a new one meanwhile. Asking to be woken only for so many bytes
+// makes it allow for them. Unlike setting the buffer's size, that needs no privilege and leaves it free to grow. No memory is taken yet.
+func widenWindow(conn net.Conn) {
+	onSocket(conn, func(fd int) {
+		for _, wakeFor := range []int{firstWindow, 1} {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, wakeFor) // Where the first works, so does the second.
+		}
+	})
+}
+
 // limitResending ends a connection whose bytes stay unacknowledged for as long as a write may take. If only large packets are
 // lost, the peer is still heard, and TCP would back off for minutes after the fault has ended.
 func limitResending(conn net.Conn) {

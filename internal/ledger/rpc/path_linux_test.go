@@ -66,6 +66,39 @@ func TestARenewedConnectionHasAFreshBBR(t *testing.T) {
 	require.Zero(t, bandwidth())
 }
 
+func TestALaneFollowsUnacknowledgedBytesWithFillers(t *testing.T) {
+	t.Parallel()
+	sender, receiver := connectedPair(t)
+	dropAll := func(on int) {
+		onSocket(receiver, func(fd int) { require.NoError(t, unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255*on)) })
+	}
+	dropAll(1)
+	lane := NewConn(sender, 0, new(version.Known))
+	lane.isLane = true
+	lane.Queue(Frame{Kind: KindAppend, Payload: padding})
+	go lane.Drain(t.Context())
+	require.Eventually(t, func() bool { return unacknowledged(sender) > headerSize+len(padding) }, time.Minute, time.Millisecond)
+	dropAll(0)
+	far := NewConn(receiver, time.Minute, new(version.Known))
+	for _, kind := range []Kind{KindAppend, filler.Kind} {
+		f, err := far.Read()
+		require.NoError(t, err)
+		require.Equal(t, kind, f.Kind)
+	}
+}
+
+func TestANewConnectionAllowsForAWideWindow(t *testing.T) {
+	t.Parallel()
+	_, receiver := connectedPair(t)
+	option := func(name int) (value int) {
+		onSocket(receiver, func(fd int) { value, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, name) })
+		return value
+	}
+	NewConn(receiver, 0, new(version.Known))
+	require.GreaterOrEqual(t, option(unix.SO_RCVBUF), firstWindow)
+	require.Equal(t, 1, option(unix.SO_RCVLOWAT), "a single byte wakes the reader")
+}
+
 func TestALaneTakesNothingWhileItsSocketHoldsUnsentBytes(t *testing.T) {
 	t.Parallel()
 	sender, receiver := connectedPair(t)

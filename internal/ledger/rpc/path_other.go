@@ -12,6 +12,8 @@ func awaitRoom(net.Conn) error { return nil }
 
 func limitUnsent(net.Conn, int) {}
 
+func widenWindow(net.Conn) {}
+
 func limitResending(net.Conn) {}
 
 func unacknowledged(net.Conn) int { return 0 }

@@ -29,7 +29,7 @@ func (w *watcher) moves(during time.Duration, s sight) (moves []move) {
 // perLook turns MB a second into bytes between two looks.
 func perLook(megabytes float64) int { return int(megabytes * 1e6 * watchEvery.Seconds()) }
 
-func TestAQueueSpreadsAWideLinkAndNotAThinOne(t *testing.T) {
+func TestAWideLinkIsSpreadAndAThinOneIsNot(t *testing.T) {
 	const ms = time.Millisecond
 	steady, grown := path{roundTrip: 20 * ms, least: 19 * ms}, path{roundTrip: 120 * ms, least: ms}
 	for name, c := range map[string]struct {
@@ -37,9 +37,9 @@ func TestAQueueSpreadsAWideLinkAndNotAThinOne(t *testing.T) {
 		after  sight
 		moves  []move
 	}{
-		"only just too slow":       {77, sight{carried: perLook(76), stood: true, path: steady}, []move{spreadAnew}},
+		"only just too slow":       {5, sight{carried: perLook(76), stood: true, path: steady}, []move{spreadAnew}},
 		"slow from the start":      {0, sight{carried: perLook(50), stood: true, path: steady}, []move{spreadAnew}},
-		"no queue":                 {77, sight{carried: perLook(77), path: steady}, nil},
+		"no queue":                 {5, sight{carried: perLook(14), path: steady}, []move{spreadAnew}},
 		"wide, and has its lanes":  {77, sight{carried: perLook(40), stood: true, path: steady, spread: true}, nil},
 		"wide, with heavy loss":    {77, sight{carried: perLook(40), stood: true, path: grown, spread: true, overflowed: true}, nil},
 		"thin and full":            {1, sight{carried: perLook(1.1), stood: true, path: grown}, nil},
@@ -51,9 +51,15 @@ func TestAQueueSpreadsAWideLinkAndNotAThinOne(t *testing.T) {
 		"just become thin, spread": {77, sight{carried: perLook(1), stood: true, path: grown, spread: true, overflowed: true}, []move{gather}},
 	} {
 		var w watcher
-		require.Empty(t, w.moves(2*time.Second, sight{carried: perLook(c.before), path: steady}), name)
+		require.Empty(t, w.moves(2*time.Second, sight{carried: perLook(c.before), path: steady, spread: c.after.spread}), name)
 		require.Equal(t, c.moves, w.moves(2*time.Second, c.after), name)
 	}
+}
+
+func TestABurstOpensNoLanes(t *testing.T) {
+	var w watcher
+	require.Empty(t, w.moves(time.Second, sight{carried: perLook(4)}))
+	require.Empty(t, w.moves(watchEvery, sight{carried: perLook(40)}))
 }
 
 func TestALinkThatWasTakenForThinGetsItsLanesBack(t *testing.T) {
@@ -78,8 +84,8 @@ func TestLanesStayUntilOneConnectionIsEnough(t *testing.T) {
 	} {
 		var w watcher
 		s := sight{carried: perLook(c.megabytes), spread: true, path: path{roundTrip: c.roundTrip, least: c.roundTrip}}
-		require.Empty(t, w.moves(spreadPause/2, s), name)
-		require.Equal(t, c.moves, w.moves(time.Minute, s), name)
+		require.Empty(t, w.moves(lanesLinger/2, s), name)
+		require.Equal(t, c.moves, w.moves(lanesLinger, s), name)
 	}
 }
 
@@ -155,7 +161,7 @@ func TestALinkCarriesMoreThanOneConnectionCanAndKeepsTheOrder(t *testing.T) {
 		require.Less(t, sent-far.received.Load(), uint64(2*laneCount), "the queue has drained")
 		require.EqualValues(t, 1+laneCount, far.conns.Load())
 
-		send(3*spreadPause, 100*time.Millisecond, 1000)
+		send(lanesLinger+2*spreadPause, time.Second, 1000)
 		require.EqualValues(t, 1, far.conns.Load(), "a light load")
 		require.Equal(t, sent, far.received.Load())
 		require.False(t, far.disordered.Load())

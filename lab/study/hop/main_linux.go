@@ -126,8 +126,9 @@ func (r *receiver) serve(conn *rpc.Conn) {
 	for f, err := conn.Read(); err == nil; f, err = conn.Read() {
 		if f.Kind == rpc.KindPing {
 			conn.Queue(rpc.Frame{Kind: rpc.KindReply, ID: f.ID})
-		} else if err := inlet.Take(time.Now(), f); err != nil {
-			log.Fatal(err)
+		}
+		if f.Kind == rpc.KindAppend && inlet.Take(time.Now(), f) != nil {
+			return
 		}
 	}
 }
