@@ -17,3 +17,4 @@ The verdict's date could not tell the two cases apart, since an old verdict that
 So `bad_previous` no longer rests on a lease. It is given only once the catalog has been read from the ledger since the ask came, and the keys have caught up with that. Such an ask waits for one read, which asks that come together share.
 
 **Tests.** "the signing key" in `TestOnceAChangeIsAnsweredNoCoordinatorIssuesAChallengeWithoutIt`, `TestThePreviousVerdictMustBeTheSubjectsOwn` and `TestACoordinatorThatSleptThroughARotationDoesNotClearTravel`.
+`lab/repro/gaps/paused-machine-clears-travel.sh` showed the pause on real processes, and held in seven runs after the fix. It is a race: in five of those, another refusal came first.

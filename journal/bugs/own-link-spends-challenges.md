@@ -27,3 +27,4 @@ That costs 2 s for the checks in flight when verifiers really die while all othe
 
 **Tests.** `TestASubmissionWaitsToLearnWhetherALossIsThisCoordinatorsOwn` and `TestACoordinatorThatLosesVerifiersAndEveryPeerSendsTheCallerOnFirst`. The tester's case showed the first bug on a cluster before the fix, and not after.
 `TestKnownACoordinatorThatIsAloneIssuesChallengesThatCannotConfirm` shows what is left.
+`lab/repro/gaps/lone-coordinator-spends-a-check.sh` broke before the second fix, and holds since.
