@@ -19,6 +19,7 @@ import (
 var refusalDetails = map[admit.Cause]string{
 	admit.SubjectLimit:    "this subject asks for challenges too often",
 	admit.CoordinatorBusy: "this coordinator is full",
+	admit.Backlog:         "this coordinator's saves wait for the ledger",
 	admit.Stalled:         "this coordinator has stalled, or waits for the ledger",
 	admit.LedgerBusy:      "the ledger is full",
 	admit.VerifiersBusy:   "the verifiers around this region are full",

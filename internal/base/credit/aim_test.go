@@ -20,6 +20,7 @@ func afterABacklog(t *testing.T) *played {
 
 func TestADelayDoesNotLowerTheBudgetOfALoadThatFitted(t *testing.T) {
 	p, delayed := afterABacklog(t), claimOf(1000, 1000, 1000, 130*ms)
+	p.slack.spent = mostSlack
 	assert.Greater(t, p.play(2*p.Step, delayed, delayed).Budget, 1000.0)
 }
 
@@ -56,4 +57,16 @@ func TestTheNextLeaderTriesTheBestCapacity(t *testing.T) {
 func TestADelayAsLongAsTheAimBecomesTheFloor(t *testing.T) {
 	delayed := claimOf(1400, 1000, 1000, hopefulAim)
 	assert.Equal(t, hopefulAim, afterABacklog(t).play(3*time.Second, delayed, delayed).Floor)
+}
+
+func TestABudgetWithNoSlackClimbsWhenItsQueueDoesNotCome(t *testing.T) {
+	flood := claimOf(5000, 1000, 1000, 2*ms)
+	assert.InEpsilon(t, 1500, afterABacklog(t).play(2*time.Second, flood, flood).Budget, 0.01)
+}
+
+func TestAQueueThatWouldBeLateStopsAsksHoweverSlowTheProvers(t *testing.T) {
+	p, slow := afterABacklog(t), behind(claimOf(1000, 1000, 1000, time.Second), time.Second)
+	slow.Out, slow.Lag = 10_000, 3*time.Second
+	p.play(time.Second, slow, slow)
+	assert.Less(t, p.budget, float64(LeastBudget))
 }

@@ -154,3 +154,18 @@ func TestALoadThatHasLeftASilentUserIsNoRush(t *testing.T) {
 		require.Zero(t, p.play(p.Step, claimOf(2000, 3000, 1000, wait)).Budget, wait)
 	}
 }
+
+// A leader of an earlier version reads only a claim with no Trip.
+func TestAClaimCrossesTheWireWithOrWithoutItsTrip(t *testing.T) {
+	short := Append(nil, &afterAStall)
+	for _, trip := range []time.Duration{0, 30 * ms} {
+		sent, got := afterAStall, Claim{}
+		sent.Trip = trip
+		wire := Append(nil, &sent)
+		r := codec.NewReader(wire)
+		Read(&r, &got)
+		require.NoError(t, r.Close())
+		assert.Equal(t, sent, got)
+		assert.Equal(t, trip > 0, len(wire) > len(short))
+	}
+}

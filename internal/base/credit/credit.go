@@ -31,6 +31,8 @@ type Claim struct {
 	Wait, Backlog time.Duration
 	// Lag is how long an admitted ask takes to become work.
 	Lag time.Duration
+	// Trip is how long the resource took to answer its latest request, or 0 if it does not say. Unlike Wait, it has no backlog in it.
+	Trip time.Duration
 	// The rest is from its last grant. A new leader starts from it.
 	capacity, ceiling, debt float64
 	floor                   time.Duration
@@ -117,7 +119,11 @@ func Append(b []byte, m Message) []byte {
 	for _, t := range times {
 		b = codec.AppendUvarints(b, uint64(min(max(*t, 0), longestTime)))
 	}
-	return codec.AppendUvarints(codec.AppendBool(b, *flag), uint64(*rule))
+	b = codec.AppendUvarints(codec.AppendBool(b, *flag), uint64(*rule))
+	if claim, ok := m.(*Claim); ok && claim.Trip > 0 {
+		b = codec.AppendUvarints(b, uint64(min(claim.Trip, longestTime)))
+	}
+	return b
 }
 
 // Read decodes what Append wrote.
@@ -128,9 +134,17 @@ func Read(r *codec.Reader, into Message) {
 		r.Require(*rate <= mostRate)
 	}
 	for _, t := range times {
-		*t = time.Duration(r.Uvarint())
-		r.Require(*t >= 0 && *t <= longestTime)
+		*t = readTime(r)
 	}
 	*flag = r.Bool()
 	*rule = Rule(r.Uvarint() % uint64(Rules))
+	if claim, ok := into.(*Claim); ok && r.Len() > 0 {
+		claim.Trip = readTime(r)
+	}
+}
+
+func readTime(r *codec.Reader) time.Duration {
+	t := time.Duration(r.Uvarint())
+	r.Require(t >= 0 && t <= longestTime)
+	return t
 }

@@ -1,6 +1,6 @@
 package credit
 
-// A Rule is the reason for a limit. Operators see its name, and nothing else depends on it.
+// A Rule is the reason for a limit. Operators see its name.
 type Rule uint8
 
 // The rules. docs/admission.md explains them.

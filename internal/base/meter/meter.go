@@ -10,6 +10,8 @@ import (
 type Reading struct {
 	Span            time.Duration
 	Arrived, Served int
+	// Dropped is the work that was given up, or found to be a repeat.
+	Dropped int
 	// Wait is the least that any served work had waited. A hiccup delays only some work, but a queue delays all of it.
 	Wait time.Duration
 	// Busy is the share of its capacity in use, or 0 if it cannot tell.
@@ -60,6 +62,7 @@ func (m *Meter) Drop(count int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.open -= count
+	m.reading.Dropped += count
 }
 
 // Read returns the reading, and starts the next if any work was served.

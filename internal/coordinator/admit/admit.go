@@ -23,6 +23,7 @@ type Cause string
 const (
 	SubjectLimit    Cause = "subject" // the subject asks too often
 	CoordinatorBusy Cause = "cores"   // another coordinator may have room
+	Backlog         Cause = "backlog" // its saves wait for the ledger, and the others' may not
 	Stalled         Cause = "stalled" // the ledger or the cores serve nothing, perhaps only for this coordinator
 	LedgerBusy      Cause = "ledger"
 	VerifiersBusy   Cause = "verifiers"
@@ -261,11 +262,17 @@ func (c *Controller) refusalOf(now time.Duration, tenant string, limiters []*lim
 	return r
 }
 
-// blame gives a coordinator's own slowness its name, so that clients try another. Its saves wait longer too when it is short of
-// CPU, or its own route is full.
+// blame names what holds the saves up. Clients take the ledger's name for final, and try another coordinator for any other.
+// Saves wait longer too when this coordinator's cores are full, or its own route is.
 func (c *Controller) blame(cause Cause) Cause {
-	if cause == LedgerBusy && (c.ledger.apart || c.own[1].held()) {
+	cores := c.own[1]
+	switch {
+	case cause != LedgerBusy:
+		return cause
+	case cores.held() && (cores.stalled || cores.Budget > 0):
 		return CoordinatorBusy
+	case c.ledger.apart:
+		return Backlog
 	}
 	return cause
 }

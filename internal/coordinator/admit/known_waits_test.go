@@ -52,3 +52,11 @@ func TestKnownSlowProversJustOverAThinLinkQueue(t *testing.T) {
 	require.Less(t, play(400, pause)-pause.length, 2*time.Second)
 	waitsTooLong(t, "collapse-after-a-zone-returns", play(600, pause)-pause.length)
 }
+
+// Saves come to take 1.2 s. The windows open only once the leader has seen that twice.
+func TestKnownARouteThatGrowsToOverASecondQueuesAtFirst(t *testing.T) {
+	s := sim{coordinators: 2, trouble: trouble{span: span{4 * time.Second, time.Minute}, delay: 400 * ms}, patient: true}
+	large, _ := s.beside(steady(0, 36, 310))
+	require.Less(t, large.longest(), 3*time.Second)
+	waitsTooLong(t, "route-grows", large.longest())
+}

@@ -19,6 +19,12 @@ const lightLoad = 150
 // afterStall is how long the leader may take to hear of the present from most coordinators.
 const afterStall = 400 * ms
 
+// lateWait is the wait for the ledger at which a check misses its second.
+const lateWait = 900 * ms
+
+// The share of repeats is that of about the last repeatsOver, and counts up to mostRepeats.
+const repeatsOver, mostRepeats = 100 * ms, 0.5
+
 // A Leader grants credits to all coordinators. A *ledger.Client is one. Neither method may block.
 type Leader interface {
 	Claim(credit.Claim)
@@ -29,7 +35,8 @@ type Leader interface {
 // A queued resource is one that work waits for: the cores or the ledger. Its readings become claims.
 //
 // The leader's grant counts if there is one, since only the leader sees every coordinator. This coordinator's own bank
-// decides otherwise. If stricter, it also decides just after a stall, and while its own route makes its work wait far longer than the others'.
+// decides otherwise. If stricter, it also decides while its checks are late and the others' wait far less, and if a flood came
+// during a stall, of which the leader has yet to hear.
 type queued struct {
 	read   func() meter.Reading
 	leader Leader // may be nil
@@ -44,6 +51,7 @@ type queued struct {
 	piledUp           int     // work that has arrived since any was served
 	due               float64 // admitted asks a second whose work would be arriving now
 	worked            float64 // work a second, over about the time that Busy is taken over
+	repeats           float64 // the share of the work that turns out a repeat
 	taken             float64 // asks since the last claim
 }
 
@@ -80,9 +88,10 @@ func (q *queued) choose(now time.Duration) credit.Grant {
 	}
 	granted, fresh := q.leader.Grant()
 	stricter := q.own.Budget > 0 && (granted.Budget == 0 || q.own.Budget < granted.Budget)
-	slower := fresh && stricter && q.claim.Wait > granted.Wait+q.bank.Long
+	slower := fresh && stricter && q.claim.Wait > lateWait && q.bank.Apart(q.claim.Wait, granted.Wait)
 	q.apart = slower || granted.Budget == 0 && granted.Wait > 0
-	if !fresh || slower || stricter && now < q.waryUntil {
+	flooded := stricter && now < q.waryUntil && q.claim.Demand > 2*q.own.Capacity
+	if !fresh || slower || flooded {
 		return q.own
 	}
 	return granted
@@ -95,7 +104,8 @@ func (q *queued) measure(now time.Duration, u use) {
 	q.piledUp = r.Arrived
 	switch {
 	case r.Served > 0 && r.Span > 0:
-		arrived, long := float64(r.Arrived)/r.Span.Seconds(), 700*ms+2*u.lag
+		q.noteRepeats(r)
+		arrived, long := float64(r.Arrived)*(1-q.repeats)/r.Span.Seconds(), 700*ms+2*u.lag
 		c.Wait = max(r.Wait, 1)
 		credit.Smooth(&c.Admitted, q.due, r.Span, long)
 		credit.Smooth(&c.MeanArrived, arrived, r.Span, long)
@@ -113,11 +123,18 @@ func (q *queued) measure(now time.Duration, u use) {
 	span := (now - q.claimedAt).Seconds()
 	q.out.advance(now)
 	c.Demand, c.Taken, q.taken = u.demand, q.taken/span, 0
-	c.Served, c.Open = float64(r.Served+r.Dummies)/span, float64(r.Open)
+	c.Served, c.Open = float64(r.Served+r.Dummies)/span, float64(r.Open)*(1-q.repeats)
 	if q.bank.Kind == credit.Cores { // Requests that lie unread in the kernel show only in the wait.
 		c.Open = max(c.Open, c.Served*c.Wait.Seconds())
 	}
 	c.Out, c.Over, c.Abandoning = float64(max(q.out.out, 0)), float64(max(-q.out.out, 0)), q.out.abandoning
 	c.Backlog = r.Backlog
 	c.Lag = u.lag
+}
+
+// noteRepeats follows their share. A repeat never counts as served, so it must not count as arrived or open either.
+// Callers repeat what is late, so each short queue would otherwise look longer, and its load like a rush.
+func (q *queued) noteRepeats(r meter.Reading) {
+	share := float64(r.Dropped) / float64(r.Dropped+r.Served)
+	credit.Smooth(&q.repeats, min(share, mostRepeats), r.Span, repeatsOver)
 }

@@ -141,14 +141,16 @@ func (g granting) Grant() (credit.Grant, bool) { return credit.Grant(g), true }
 func TestASlowCoordinatorDoesNotBlameTheLedger(t *testing.T) {
 	quick := meter.Reading{Span: 50 * ms, Arrived: 50, Served: 50, Wait: 5 * ms}
 	slow := meter.Reading{Span: 50 * ms, Arrived: 50, Served: 20, Wait: 2 * time.Second, Backlog: 2 * time.Second}
+	lagging := meter.Reading{Span: 50 * ms, Arrived: 50, Served: 60, Wait: 80 * ms}
 	for name, c := range map[string]struct {
 		leader       granting
 		cores, saves meter.Reading
 		cause        Cause
 	}{
-		"all saves wait":     {granting{Budget: 10, Wait: slow.Wait}, quick, slow, LedgerBusy},
-		"only its own wait":  {granting{Wait: quick.Wait}, quick, slow, CoordinatorBusy},
-		"its cores are full": {granting{Budget: 10, Wait: slow.Wait}, slow, slow, CoordinatorBusy},
+		"all saves wait":         {granting{Budget: 10, Wait: slow.Wait}, quick, slow, LedgerBusy},
+		"only its own wait":      {granting{Wait: quick.Wait}, quick, slow, Backlog},
+		"its cores lag a little": {granting{Budget: 10, Wait: slow.Wait}, lagging, slow, LedgerBusy},
+		"its cores are full":     {granting{Budget: 10, Wait: slow.Wait}, slow, slow, CoordinatorBusy},
 	} {
 		assert.Equal(t, c.cause, causeWith(c.leader, c.cores, c.saves), name)
 	}
@@ -162,7 +164,7 @@ func (s stale) Grant() (credit.Grant, bool) { return credit.Grant(s.granting), f
 // Clients take the ledger's name for final, and a coordinator that has been away knows only its own backlog.
 func TestOnlyTheLeaderSaysThatTheLedgerIsFull(t *testing.T) {
 	slow := meter.Reading{Span: 50 * ms, Arrived: 50, Served: 20, Wait: 2 * time.Second, Backlog: 2 * time.Second}
-	for last, cause := range map[granting]Cause{{Wait: 5 * ms}: CoordinatorBusy, {Wait: time.Second, Budget: 10}: LedgerBusy, {}: LedgerBusy} {
+	for last, cause := range map[granting]Cause{{Wait: 5 * ms}: Backlog, {Wait: time.Second, Budget: 10}: LedgerBusy, {}: LedgerBusy} {
 		assert.Equal(t, cause, causeWith(stale{last}, meter.Reading{Span: 50 * ms}, slow), last)
 	}
 }
@@ -179,4 +181,21 @@ func causeWith(leader Leader, cores, saves meter.Reading) Cause {
 		last = cmp.Or(controller.Admit("northline", now.String(), 200), last)
 	}
 	return last.Cause
+}
+
+func TestRepeatsAreNoPartOfTheQueue(t *testing.T) {
+	a := newAlone()
+	a.play(2*time.Second, 1500, meter.Reading{Arrived: 100, Served: 75, Dropped: 25, Wait: 300 * ms})
+	assert.InEpsilon(t, 1500, a.claim.Arrived, 0.01)
+	assert.InEpsilon(t, 450, a.claim.Open, 0.01)
+}
+
+func TestACoordinatorWhoseChecksAreInTimeHeedsTheLeader(t *testing.T) {
+	for wait, limited := range map[time.Duration]bool{700 * ms: false, time.Second: true} {
+		a := newAlone()
+		a.leader = granting{Wait: 30 * ms}
+		a.play(time.Second, 1000, meter.Reading{Arrived: 50, Served: 50, Wait: 20 * ms})
+		g, _ := a.play(3*time.Second, 1000, meter.Reading{Arrived: 50, Served: 50, Wait: wait})
+		assert.Equal(t, limited, g.Budget > 0, wait)
+	}
 }

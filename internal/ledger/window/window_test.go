@@ -1,11 +1,14 @@
 package window
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/credit"
 )
 
 const request = 8 << 10
@@ -185,4 +188,35 @@ func TestACeilingEndsOnARouteThatHasGrown(t *testing.T) {
 		})
 		assert.Greater(t, bytes, 0.85*rate*(span-from).Seconds(), grown)
 	}
+}
+
+// roomAfter returns the window after rounds of such round trips, in each of which it is full and hears that grant.
+func roomAfter(g credit.Grant, backlog time.Duration, roundTripsMs ...int) int {
+	var w Window
+	now := time.Now()
+	play(&w, now, time.Second, 3*time.Millisecond)
+	now = now.Add(time.Second)
+	for _, roundTrip := range roundTripsMs {
+		w.Heed(g, backlog)
+		sent, room := now, w.Room()
+		now = now.Add(time.Duration(roundTrip) * time.Millisecond)
+		w.Take(room)
+		w.Answer(sent, now, room, room)
+	}
+	return w.Room()
+}
+
+func TestThereIsNoCeilingWhileTheLeaderSetsNoLimit(t *testing.T) {
+	assert.Less(t, roomAfter(credit.Grant{Wait: time.Second, Budget: 100}, 0, 900, 1200, 1500), least)
+	assert.Greater(t, roomAfter(credit.Grant{Wait: time.Second}, 0, 900, 1200, 1500), least)
+}
+
+func TestARouteThatWandersUnderALimitDoesNotLowerTheCeilingAgainAndAgain(t *testing.T) {
+	limited := credit.Grant{Wait: time.Second, Budget: 100}
+	assert.GreaterOrEqual(t, roomAfter(limited, 0, slices.Repeat([]int{440, 370}, 8)...), roomAfter(limited, 0, 440))
+}
+
+func TestAWindowWhoseBacklogIsBehindTheOthersOpens(t *testing.T) {
+	fits, rounds := credit.Grant{Wait: 100 * time.Millisecond}, []int{100, 130, 100, 130}
+	assert.Greater(t, roomAfter(fits, 600*time.Millisecond, rounds...), 3*roomAfter(fits, 0, rounds...)/2)
 }

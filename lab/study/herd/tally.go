@@ -96,11 +96,7 @@ func (t *tally) asked(at time.Duration, refusal admit.Refusal) {
 	t.at(at).Asked++
 	if refusal.Refused() {
 		t.at(at).Refused++
-		cause := string(refusal.Cause)
-		if refusal.Cause == admit.CoordinatorBusy { // No cores are metered here. Admission also says this of a limit that is its own.
-			cause = "ledger, by one coordinator's own limit"
-		}
-		t.at(at).Refusals["refused: "+cause]++
+		t.at(at).Refusals["refused: "+string(refusal.Cause)]++
 	}
 }
 
