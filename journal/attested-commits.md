@@ -59,3 +59,20 @@ So it costs about 12 ms there, and perhaps 7% of the replicas' CPU. A majority t
 It begins with cluster version 5. Until `upgrade finish`, a force can lose what it could in 0.8.0.
 
 A force still asks for the coordinators, or for `--without-coordinator`, when its logs have verdicts in doubt. It cannot know that its disks are all good, and if one is not, a mark can still save a verdict.
+
+## Vouchers
+
+The second round trip was 15 ms beside a majority's 21. It was spent on telling the far follower what it could have known: once the leader and its neighbour have written an entry, that follower's own write commits it.
+
+| Option | |
+|---|---|
+| The note rides on the sync of later entries | Built first, and slower. See above |
+| Followers acknowledge to each other too | It would also help a leader that is alone in its zone. Every follower would then count and forget acknowledgements as a leader does. Not built |
+| Only the nearest majority is asked for notes | It saves two small syncs of five, and no time. A follower's failure would then cost a tick. Not built |
+| **The leader names those who have the entry, to the follower that would complete the majority** | Built. The request for a note goes out earlier, so there are no more messages or syncs |
+
+What a note means is as before: that the entry is committed. So the argument about forces is unchanged. What is new is who counts, and `consensus/voucher.go` has the argument for that.
+The first draft named no runs. On paper it then noted an entry that was never committed: the neighbour and the leader lose their disks while the voucher is on its way, and the rest elect without the entry.
+The second draft gave stale reads in 11 seeds of the simulation: a follower that had lost its leader applied an entry that the leader had yet to commit. A read now waits for all that its leader had vouched for.
+
+With three replicas no second trip is left. With five, what is left is the trip to the nearest follower. So a leader with no neighbour in its zone gains little.

@@ -184,6 +184,7 @@ type Node struct {
 	marks     clientMarks
 
 	attestation attestation
+	vouching    vouching
 
 	// Replication.
 	roundTripTicks int
@@ -323,6 +324,7 @@ func (n *Node) Read(context []byte) error {
 	if n.role != raft.StateLeader || len(n.membership.Voters()) == 1 && n.commit < n.ledFrom || n.suspended(n.cfg.Name) {
 		return ErrNotLeader
 	}
+	n.vouching.beginRead(context, n.commit)
 	n.raft.ReadIndex(context)
 	n.drain()
 	return nil

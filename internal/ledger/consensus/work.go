@@ -125,7 +125,10 @@ func (n *Node) drain() {
 			}
 			n.state.Term, n.state.Vote, n.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
-		n.out.Reads = append(n.out.Reads, ready.ReadStates...)
+		n.out.Reads = append(n.out.Reads, n.vouching.answerReads(ready.ReadStates, n.commit)...)
+		if n.role != raft.StateLeader {
+			n.vouching.endLead()
+		}
 		n.readMatches()
 		for _, m := range ready.Messages {
 			switch {
@@ -142,6 +145,7 @@ func (n *Node) drain() {
 	}
 	n.replicate()
 	n.attest(false)
+	n.takeVouchers()
 	if n.noteWhole(); n.progress.due || !n.known.Same(n.saved) {
 		n.push(Write{})
 	}
