@@ -77,13 +77,23 @@ func (n *Node) succession() []string {
 	return voters
 }
 
+// heardVoters is the succession without those that have fallen silent.
+func (n *Node) heardVoters() []string {
+	return slices.DeleteFunc(n.succession(), func(name string) bool { return name != n.cfg.Name && n.ticks >= n.peer(name).silentAt })
+}
+
 // turn leaves out the voters that have fallen silent with the leader. The suspended ones come last.
+// When every vote is needed, it also leaves out those whose logs are behind this one, since they cannot win.
 func (n *Node) turn() (ticks int) {
+	allNeeded := len(n.heardVoters()) == n.membership.Quorum()
 	for _, name := range append(n.succession(), n.membership.Suspended()...) {
 		if name == n.cfg.Name {
 			break
 		}
-		if n.ticks < n.peer(name).silentAt {
+		p := n.peer(name)
+		// What it said while the leader was still heard may be out of date.
+		behind := p.end.at > n.ticks-n.election.silent+heartbeatTicks && p.end.last.Behind(n.last)
+		if n.ticks < p.silentAt && (!allNeeded || !behind) {
 			ticks += turnTicks
 		}
 	}
@@ -125,7 +135,7 @@ func (n *Node) endSplit(m *raftpb.Message) {
 	if m.GetType() != raftpb.MsgVote || m.GetTerm() != n.state.Term || n.leader != raft.None {
 		return
 	}
-	heard := slices.DeleteFunc(n.succession(), func(name string) bool { return name != n.cfg.Name && n.ticks >= n.peer(name).silentAt })
+	heard := n.heardVoters()
 	theirs := entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	earlier := slices.Index(heard, n.cfg.Name) < slices.IndexFunc(heard, func(name string) bool { return entry.RaftID(name) == m.GetFrom() })
 	if len(heard) == n.membership.Quorum() && (theirs.Behind(n.last) || theirs == n.last && n.role == raft.StateCandidate && earlier) {
@@ -241,16 +251,7 @@ func (n *Node) hearRecount(p *peer, m Message) {
 		for _, name := range slices.Sorted(maps.Keys(e.recounted)) {
 			n.startFrom(name, e.recounted[name])
 		}
-	}
-}
-
-// startFrom tells a new leader where a voter's log ends, which saves the round trip in which Raft would find that out.
-func (n *Node) startFrom(name string, last entry.Position) {
-	if last.Behind(n.last) {
-		n.step(&raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), From: new(entry.RaftID(name)), Term: new(n.state.Term),
-			Reject: new(true), Index: new(n.last.Index), LogTerm: &last.Term, RejectHint: &last.Index,
-		})
+		n.inherited = n.inheritance()
 	}
 }
 

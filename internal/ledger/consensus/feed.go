@@ -90,7 +90,7 @@ func (n *Node) sourceLeads() bool {
 // direct gives the order for a follower to its feeder, or to this node's own stream.
 func (n *Node) direct(p *peer) {
 	r := &p.route
-	o := order{serial: r.order.serial, match: r.match, token: p.got, haste: n.hasteOf(p)}
+	o := order{serial: r.order.serial, match: max(r.match, r.reported), token: p.got, haste: n.hasteOf(p)}
 	var sender *peer
 	if n.feeds(p) {
 		sender = r.feeder
@@ -117,9 +117,9 @@ func (n *Node) direct(p *peer) {
 
 func (n *Node) hasteOf(p *peer) haste {
 	switch {
-	case !p.route.matched || !n.maySend(p):
+	case !p.route.matched && !n.presumes(p) || !n.maySend(p):
 		return stopped
-	case p.route.needed || n.opening():
+	case p.route.needed || n.opening() || n.presumes(p):
 		return prompt
 	case n.ticks >= p.silentAt:
 		return held

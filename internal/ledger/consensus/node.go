@@ -158,13 +158,14 @@ type Node struct {
 	comparedUpTo *uint64
 
 	// Its place in Raft.
-	state    State
-	written  State // as last handed out to write
-	role     raft.StateType
-	leader   uint64
-	ledFrom  uint64 // the index of its first entry as leader
-	ledAt    int    // the tick at which it became the leader
-	election election
+	state     State
+	written   State // as last handed out to write
+	role      raft.StateType
+	leader    uint64
+	ledFrom   uint64 // the index of its first entry as leader
+	ledAt     int    // the tick at which it became the leader
+	election  election
+	inherited inheritance
 
 	// The others.
 	known       entry.View // the newest heard of

@@ -44,6 +44,7 @@ func (n *Node) limitToCompared(response *raftpb.Message) {
 type logEnd struct {
 	term uint64
 	last entry.Position
+	at   int // the tick at which it was heard
 }
 
 // mayBeUncompared reports whether an acknowledgement could be that answer of Raft's, as a follower of release 0.7.0 passes it on.

@@ -157,7 +157,7 @@ func (n *Node) meet(p *peer, m Message) {
 		p.run, p.gave, p.foreign = m.run, n.fresh(), false
 	}
 	if m.standing.term >= p.end.term {
-		p.end = logEnd{m.standing.term, m.standing.last}
+		p.end = logEnd{m.standing.term, m.standing.last, n.ticks}
 	}
 	n.hearDoubt(m.standing.doubt)
 }

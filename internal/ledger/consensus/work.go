@@ -119,6 +119,7 @@ func (n *Node) drain() {
 		if !raft.IsEmptyHardState(ready.HardState) {
 			if ready.GetTerm() > n.state.Term {
 				n.requireGenerations()
+				n.forgetOpening()
 			}
 			if ready.GetTerm() > n.state.Term && n.leader == raft.None {
 				n.noteTerm()

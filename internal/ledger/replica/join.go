@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/protocol/wire"
 )
@@ -20,8 +21,8 @@ import (
 // originals are the challenges in the entries that this leader has proposed, and not yet applied. They are used only in the node's turn.
 type originals map[wire.ChallengeID]struct{}
 
-// join moves a request's duplicates out of its undecided saves, which are about to go into an entry. By now the leader has
-// applied all entries of earlier terms. And it applies an entry before it forgets its originals, so none is missed in between.
+// join moves a request's duplicates out of its undecided saves, which are about to go into an entry. The leader
+// applies an entry before it forgets its originals, so none is missed in between.
 func (e *engine) join(s *saveRequest) {
 	inLog := e.proposals.originals
 	s.undecided = slices.DeleteFunc(s.undecided, func(place int) bool {
@@ -30,13 +31,36 @@ func (e *engine) join(s *saveRequest) {
 			return false
 		}
 		_, onItsWay := inLog[id]
-		if !s.alone && (onItsWay || e.store.ProbablyHas(id)) {
+		_, inherited := e.proposals.inherited[id]
+		if !s.alone && (onItsWay || inherited || e.store.ProbablyHas(id)) {
 			s.joined = append(s.joined, place)
 			return true
 		}
 		inLog[id] = struct{}{}
 		return false
 	})
+}
+
+// followInherited comes before a leader proposes.
+func (e *engine) followInherited() {
+	ps, payloads := &e.proposals, e.node.TakeInheritedSaves()
+	if ps.appliedTerm == e.status.Term {
+		ps.inherited = nil
+		return
+	}
+	if payloads != nil {
+		ps.inherited = originals{}
+	}
+	var p entry.Logged
+	for _, rest := range payloads {
+		for len(rest) > 0 {
+			size, err := p.Read(entry.KindSave, rest)
+			if err != nil {
+				break // The applier reports that.
+			}
+			ps.inherited[p.ID], rest = struct{}{}, rest[size:]
+		}
+	}
 }
 
 // forget is for a request whose entry is applied or given up.

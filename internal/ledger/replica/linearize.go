@@ -18,6 +18,8 @@ type reads struct {
 	round   uint64
 	due     []dueReads
 	applied uint64
+	// opening are those that wait for a new leader's first entries. No majority has confirmed them.
+	opening []dueReads
 }
 
 // dueReads may go once an index is applied.
@@ -38,6 +40,20 @@ func (e *engine) linearize() error {
 		return elsewhere(consensus.ErrNotLeader) // until its first command has set the fence
 	}
 	return elsewhere(refusal)
+}
+
+// awaitOpening waits, if this leader has applied no command of its own, until its log as it is now is applied or its lead ends.
+// That takes one round trip, where linearize would take two. It proves nothing.
+func (e *engine) awaitOpening() {
+	done := make(chan error, 1)
+	e.post(func() {
+		if last := e.node.Last().Index; e.status.Leader && e.store.Mark().Term != e.status.Term && last > e.reads.applied {
+			e.reads.opening = append(e.reads.opening, dueReads{last, []chan error{done}})
+		} else {
+			done <- nil
+		}
+	})
+	_, _ = await(e, done) // The caller finds out for itself what has become of the lead.
 }
 
 // appliedIndex answers KindApplied. A ledger that may not serve vouches for no index, unless the request has a byte, which asks only for the log's.
@@ -71,18 +87,24 @@ func (r *reads) confirmed(states []raft.ReadState) {
 			r.due, r.asked = append(r.due, dueReads{state.Index, r.asked}), nil
 		}
 	}
-	r.due = slices.DeleteFunc(r.due, func(d dueReads) bool {
-		if d.index <= r.applied {
-			release(d.readers, nil)
-		}
-		return d.index <= r.applied
-	})
+	r.due = slices.DeleteFunc(r.due, r.releaseIfApplied)
+	r.opening = slices.DeleteFunc(r.opening, r.releaseIfApplied)
+}
+
+func (r *reads) releaseIfApplied(d dueReads) bool {
+	if d.index <= r.applied {
+		release(d.readers, nil)
+	}
+	return d.index <= r.applied
 }
 
 // abandon refuses the reads that no majority has confirmed.
 func (r *reads) abandon() {
 	release(r.asked, consensus.ErrNotLeader)
-	r.asked = nil
+	for _, d := range r.opening {
+		release(d.readers, consensus.ErrNotLeader)
+	}
+	r.asked, r.opening = nil, nil
 }
 
 func release(readers []chan error, err error) {

@@ -78,6 +78,7 @@ type rollbackGuard struct {
 	honours   func(entry.Mark) (bool, error)
 	history   func() entry.History
 	linearize func() error
+	opened    func()
 	repairing func(read func() error) error
 	// replaced tells the node of a history that has commits which the log lacks.
 	replaced func(entry.History)
@@ -91,6 +92,7 @@ func (e *engine) connectRollbackGuard() {
 	g.honours = e.store.AccountsFor
 	g.history = func() entry.History { return e.store.Applied().History }
 	g.linearize = e.linearize
+	g.opened = e.awaitOpening
 	g.repairing = e.repairing
 	g.replaced = func(by entry.History) { e.post(func() { e.node.Replaced(by) }) }
 }
@@ -163,7 +165,11 @@ func (g *rollbackGuard) has(seen entry.Mark) error {
 	if err := g.repairing(look); err != nil || honoured {
 		return err
 	}
-	// This replica may only be behind.
+	// This replica may only be behind. A new leader mostly has the entry, and is about to apply it.
+	g.opened()
+	if err := g.repairing(look); err != nil || honoured {
+		return err
+	}
 	if err := g.linearize(); err != nil {
 		return err
 	}

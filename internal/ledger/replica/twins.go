@@ -25,6 +25,9 @@ func (e *engine) attend(_ *call, request []byte) ([]byte, error) {
 		return nil, entry.ErrInvalid
 	}
 	e.twins.Hear(time.Now(), name, run)
+	// A reply with an earlier leader's mark would move the client's own on. It could then not tell that the replies to its
+	// open saves are of the same log, and would make all of them again.
+	e.awaitOpening()
 	return nil, nil
 }
 
