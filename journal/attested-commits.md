@@ -74,5 +74,7 @@ The second round trip was 15 ms beside a majority's 21. It was spent on telling 
 What a note means is as before: that the entry is committed. So the argument about forces is unchanged. What is new is who counts, and `consensus/voucher.go` has the argument for that.
 The first draft named no runs. On paper it then noted an entry that was never committed: the neighbour and the leader lose their disks while the voucher is on its way, and the rest elect without the entry.
 The second draft gave stale reads in 11 seeds of the simulation: a follower that had lost its leader applied an entry that the leader had yet to commit. A read now waits for all that its leader had vouched for.
+The third then stopped reads while the followers' disks were full or hung, which two tests showed. So a leader withdraws its vouchers once commits have stalled for 250 ms, and reads wait that long once.
+If a follower is lost or cut off before it has answered that, and no majority can write, reads wait until one can.
 
 With three replicas no second trip is left. With five, what is left is the trip to the nearest follower. So a leader with no neighbour in its zone gains little.

@@ -113,6 +113,8 @@ func (n *Node) hearNote(p *peer, m Message) {
 	at := entry.Position{Term: m.raft.GetTerm(), Index: m.raft.GetCommit()}
 	switch {
 	case !n.inSession(p, m) || at.Term != n.state.Term:
+	case m.raft.GetReject():
+		n.hearWithdrawal(p, m, at)
 	case m.kind == kindNoted:
 		if !covers(p.noted, at) {
 			p.noted = at

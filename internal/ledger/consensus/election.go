@@ -273,5 +273,6 @@ func (n *Node) tickLeader() {
 		n.tickSuspension()
 		n.promote()
 	}
+	n.withdrawVouchers()
 	n.tickRoutes()
 }

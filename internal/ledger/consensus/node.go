@@ -186,6 +186,7 @@ type Node struct {
 
 	attestation attestation
 	vouching    vouching
+	reads       heldReads
 
 	// Replication.
 	roundTripTicks int
@@ -325,7 +326,7 @@ func (n *Node) Read(context []byte) error {
 	if n.role != raft.StateLeader || len(n.membership.Voters()) == 1 && n.commit < n.ledFrom || n.suspended(n.cfg.Name) {
 		return ErrNotLeader
 	}
-	n.vouching.beginRead(context, n.commit)
+	n.beginRead(context)
 	n.raft.ReadIndex(context)
 	n.drain()
 	return nil

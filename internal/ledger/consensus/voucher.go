@@ -28,8 +28,7 @@ import (
 // No voucher is sent while a change of members is in the log and not applied, or while a voter that it would count is suspended.
 // A later change, after which a recovery need not hear the receiver, commits the entry with itself.
 //
-// A follower that then loses its leader applies the entry, perhaps before that leader knows of the commit. So a read waits until the
-// leader has committed all that it had vouched for when the read began.
+// vouched_reads.go keeps reads from missing an entry that only such a follower knows to be committed.
 
 // mostVouchers bounds those that wait for a follower's disk.
 const mostVouchers = 64
@@ -37,46 +36,15 @@ const mostVouchers = 64
 type vouching struct {
 	// waiting are the vouchers whose entries a follower has yet to write.
 	waiting []Message
-
-	// upTo is the last index that a leader has vouched for, and floors has that by the context of each open read that must wait for it.
-	upTo   uint64
-	floors map[string]uint64
-	// confirmed are the reads that a majority has confirmed, and that wait for their floors.
-	confirmed []raft.ReadState
+	// withdrawn is the last entry for which it takes no more vouchers.
+	withdrawn entry.Position
 }
-
-func (v *vouching) beginRead(context []byte, commit uint64) {
-	if v.upTo <= commit {
-		return
-	}
-	if v.floors == nil {
-		v.floors = map[string]uint64{}
-	}
-	v.floors[string(context)] = v.upTo
-}
-
-// answerReads takes the reads that Raft has just confirmed, and returns all that need wait no longer.
-func (v *vouching) answerReads(confirmed []raft.ReadState, commit uint64) (answered []raft.ReadState) {
-	for _, read := range confirmed {
-		read.Index = max(read.Index, v.floors[string(read.RequestCtx)])
-		delete(v.floors, string(read.RequestCtx))
-		v.confirmed = append(v.confirmed, read)
-	}
-	v.confirmed = slices.DeleteFunc(v.confirmed, func(read raft.ReadState) bool {
-		if read.Index <= commit {
-			answered = append(answered, read)
-		}
-		return read.Index <= commit
-	})
-	return answered
-}
-
-func (v *vouching) endLead() { v.upTo, v.floors, v.confirmed = 0, nil, nil }
 
 // vouch sends a voucher to each follower that saves wait for, and that could complete a majority. Others get their entries too late for that.
 func (n *Node) vouch() {
 	needed := n.membership.Quorum() - 2
-	if n.durable.Term != n.state.Term || n.durable.Index <= n.commit || n.membershipIndex > n.applied || needed < 0 || n.suspended(n.cfg.Name) {
+	if n.durable.Term != n.state.Term || n.durable.Index <= n.commit || n.membershipIndex > n.applied || needed < 0 ||
+		n.suspended(n.cfg.Name) || n.commitsStall() {
 		return
 	}
 	var voters []*peer
@@ -98,8 +66,8 @@ func (n *Node) vouch() {
 	}
 	at := entry.Position{Term: n.state.Term, Index: index}
 	for _, p := range voters[needed:] {
-		if p.stream != nil && p.stream.haste == prompt && n.maySend(p) && !covers(p.askedToNote, at) {
-			p.askedToNote, n.vouching.upTo = at, max(n.vouching.upTo, index)
+		if p.stream != nil && p.stream.haste == prompt && n.ticks < p.silentAt && n.maySend(p) && !covers(p.askedToNote, at) {
+			p.askedToNote, p.vouchedTo = at, later(p.vouchedTo, at)
 			n.send(p, Message{kind: kindNote, token: p.got, raft: voucher(at, voters[:needed])})
 		}
 	}
@@ -142,6 +110,9 @@ func (n *Node) takeVouchers() {
 func (n *Node) stillGood(m Message) bool {
 	leader := n.peers[n.leader]
 	if n.role != raft.StateFollower || leader == nil || m.token != leader.gave || m.raft.GetTerm() != n.state.Term {
+		return false
+	}
+	if covers(n.vouching.withdrawn, entry.Position{Term: m.raft.GetTerm(), Index: m.raft.GetCommit()}) {
 		return false
 	}
 	r := codec.NewReader(m.raft.GetContext())

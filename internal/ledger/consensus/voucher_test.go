@@ -114,3 +114,20 @@ func TestAReadWaitsForWhatTheLeaderHasVouchedFor(t *testing.T) {
 	require.Empty(t, answer(raftpb.MsgHeartbeatResp))
 	require.Equal(t, []raft.ReadState{{Index: last.noted.Index, RequestCtx: []byte("round")}}, answer(raftpb.MsgAppResp))
 }
+
+func TestAVoucherIsWithdrawnWhenCommitsStall(t *testing.T) {
+	for _, taken := range []bool{false, true} {
+		s, m, last := lastHolder(t, 3)
+		if !taken {
+			last.slowness = 1 << 30
+		}
+		s.propose(m[0])
+		saved := m[0].node.last
+		s.run(lagTicks + 3)
+		require.Equal(t, taken, m[0].node.peer(last.name).vouchedTo == saved)
+		last.slowness = 0
+		s.run(2)
+		require.Equal(t, saved, last.node.durable)
+		require.Equal(t, taken, last.noted == saved)
+	}
+}

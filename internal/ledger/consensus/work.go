@@ -126,10 +126,7 @@ func (n *Node) drain() {
 			}
 			n.state.Term, n.state.Vote, n.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
-		n.out.Reads = append(n.out.Reads, n.vouching.answerReads(ready.ReadStates, n.commit)...)
-		if n.role != raft.StateLeader {
-			n.vouching.endLead()
-		}
+		n.answerReads(ready.ReadStates)
 		n.readMatches()
 		for _, m := range ready.Messages {
 			switch {
