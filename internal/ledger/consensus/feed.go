@@ -32,7 +32,7 @@ type haste byte
 
 const (
 	stopped  haste = iota
-	held           // It is silent. Entries would wait on the way, and then all arrive at once.
+	held           // It is silent, and entries would wait on the way. Or its catching up pauses.
 	yielding       // As spare, but saves are late, so catching up is to slow down.
 	spare          // No save waits for it. It gets entries in batches, and old ones with what saves leave.
 	prompt
@@ -123,7 +123,10 @@ func (n *Node) hasteOf(p *peer) haste {
 		return prompt
 	case n.ticks >= p.silentAt:
 		return held
-	case n.sharesSlowHop(p) && n.commit > n.ago(lagTicks).commit: // Saves that have stopped may be waiting for this very follower.
+	case n.commit == n.ago(lagTicks).commit: // Saves that have stopped may be waiting for this very follower.
+	case n.pauses(p):
+		return held
+	case n.sharesSlowHop(p):
 		return yielding
 	}
 	return spare

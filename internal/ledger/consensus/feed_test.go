@@ -17,7 +17,14 @@ import (
 func zoned(t *testing.T) (*sim, []*machine) {
 	t.Helper()
 	s, m := serving(t, 5, Config{})
-	zones, apart := []int{0, 0, 1, 1, 2}, [3][3]int{{1, 20, 62}, {20, 1, 45}, {62, 45, 1}}
+	m[0].node.SetDistances(s.distancesOf(m, [3][3]int{{1, 20, 62}, {20, 1, 45}, {62, 45, 1}}))
+	s.run(openingTicks + steadyTicks)
+	return s, m
+}
+
+// distancesOf takes the round trips between those zones, in ms.
+func (s *sim) distancesOf(m []*machine, apart [3][3]int) placement.Distances {
+	zones := []int{0, 0, 1, 1, 2}
 	measured := map[string]placement.Replica{}
 	for i, from := range m {
 		trips := placement.RoundTrips{}
@@ -28,9 +35,7 @@ func zoned(t *testing.T) (*sim, []*machine) {
 	}
 	distances := placement.Distances{}
 	distances.Note(s.clock(), measured)
-	m[0].node.SetDistances(distances)
-	s.run(openingTicks + steadyTicks)
-	return s, m
+	return distances
 }
 
 // carried proposes an entry at each step, and counts by sender and receiver the entries that are sent meanwhile.

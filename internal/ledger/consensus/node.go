@@ -191,11 +191,12 @@ type Node struct {
 	// Replication.
 	roundTripTicks int
 	heirs          []string
+	blamedUntil    int // see watchFed
 	distances      placement.Distances
 
 	growth growth
 	source source
-	chain  chain
+	load   load
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.
@@ -284,7 +285,7 @@ func (n *Node) Tick() {
 	if n.ticks++; n.applied >= n.commit {
 		n.appliedAt = n.ticks
 	}
-	n.tickChain()
+	n.tickLoad()
 	n.dropGivenUpView()
 	n.greet()
 	n.tickGap()

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,11 +44,6 @@ func (s *sim) injure() {
 	m := s.machines[s.rand.IntN(len(s.machines))]
 	if leader := s.leader(); leader != nil && s.rand.IntN(3) == 0 {
 		m = leader
-	}
-	if leader := s.leader(); leader != nil && s.mixesRoutes { // Machines take turns at looking slow.
-		for i, other := range s.machines {
-			leader.node.SetApplyTime(other.name, time.Duration((i+s.now)%4)*time.Microsecond)
-		}
 	}
 	switch s.rand.IntN(14) {
 	case 0:

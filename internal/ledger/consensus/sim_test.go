@@ -123,7 +123,7 @@ type sim struct {
 	// hears, if set, loses the packets between some machines, and can tell a twin from its original.
 	hears func(from, to *machine) bool
 
-	// mixesRoutes has leaders use chains and feeders, and at times neither.
+	// mixesRoutes has leaders take the load for light or heavy, and at times use no feeders.
 	mixesRoutes bool
 	// watch, if set, stands between each node that starts and its log.
 	watch func(Log) Log

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
@@ -145,10 +146,9 @@ func (e *engine) place() {
 			m.heirs = append(m.heirs, c.Name)
 		}
 		// A fed follower's log is the shorter, so it would waste its turn in an election.
-		slices.SortStableFunc(m.heirs, func(a, b string) int { return cmp.Compare(e.node.Batched(a), e.node.Batched(b)) })
-	}
-	for peer, r := range network.Replicas {
-		e.node.SetApplyTime(peer, r.Apply)
+		slices.SortStableFunc(m.heirs, func(a, b string) int {
+			return cmp.Compare(codec.Flag(e.node.Batched(a), 1), codec.Flag(e.node.Batched(b), 1))
+		})
 	}
 	e.distances.Note(now, network.Replicas)
 	e.node.SetDistances(e.distances)

@@ -1,15 +1,14 @@
 package consensus
 
 import (
-	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// chained returns zoned replicas under a load that counts as heavy.
-func chained(t *testing.T) (*sim, []*machine) {
+// busy returns zoned replicas under a load that counts as heavy.
+func busy(t *testing.T) (*sim, []*machine) {
 	t.Helper()
 	s, m := zoned(t)
 	for _, each := range m {
@@ -38,21 +37,12 @@ func (s *sim) longestWait(leader *machine, steps int) (longest int) {
 	return longest
 }
 
-func TestInAChainEachReplicaSendsOneCopy(t *testing.T) {
-	s, m := chained(t)
-	require.Equal(t, map[string]int{
-		m[0].name + m[1].name: 50, m[1].name + m[2].name: 50, m[2].name + m[3].name: 50, m[3].name + m[4].name: 50,
-	}, s.carried(m[0], 50))
-	require.True(t, s.serves(10))
-	require.NoError(t, s.violation)
-}
-
-func TestAChainGoesRoundAFrozenFollowerAndClosesAgain(t *testing.T) {
+func TestAFrozenFollowerDelaysNoSaveAndLeavesNoOtherBehind(t *testing.T) {
 	for frozen := 1; frozen < 5; frozen++ {
-		s, m := chained(t)
+		s, m := busy(t)
 		m[frozen].frozen = true
 		require.LessOrEqual(t, s.longestWait(m[0], 2*steadyTicks), lateTicks+1, "%d", frozen)
-		require.InDelta(t, 1, s.mostCopies(m[0], 50), 0.05, "%d", frozen)
+		require.InDelta(t, 2, s.mostCopies(m[0], 50), 0.05, "%d", frozen)
 		for _, each := range m {
 			require.True(t, each.frozen || each.node.last.Index+2 >= m[0].node.last.Index, "%s is behind", each.name)
 		}
@@ -60,7 +50,7 @@ func TestAChainGoesRoundAFrozenFollowerAndClosesAgain(t *testing.T) {
 }
 
 func TestAFollowerThatAnswersAndPassesNothingOnDelaysFewSaves(t *testing.T) {
-	s, m := chained(t)
+	s, m := busy(t)
 	s.hears = func(from, to *machine) bool { return from != m[1] || to == m[0] }
 	var delays int
 	for range 100 {
@@ -69,7 +59,7 @@ func TestAFollowerThatAnswersAndPassesNothingOnDelaysFewSaves(t *testing.T) {
 			require.LessOrEqual(t, wait, lateTicks+1)
 		}
 	}
-	require.LessOrEqual(t, delays, 6, "each try at a chain is to come later than the last")
+	require.LessOrEqual(t, delays, 6, "each try at that feeder is to come later than the last")
 }
 
 // thin lets a replica send so many entries in a step, in all. Its peers take turns.
@@ -96,22 +86,8 @@ func (s *sim) thin(m *machine, entries float64) {
 	}
 }
 
-func TestALinkThatCannotCarryTwoCopiesGetsAChainAtAnyLoad(t *testing.T) {
-	s, m := zoned(t)
-	s.thin(m[0], 1.3)
-	s.carried(m[0], 2*steadyTicks)
-	require.LessOrEqual(t, s.longestWait(m[0], 4*steadyTicks), lateTicks)
-	require.InDelta(t, 1, s.mostCopies(m[0], steadyTicks), 0.05)
-}
-
-func TestAFullLeaderSeldomTriesBranches(t *testing.T) {
-	s, m := chained(t)
-	s.blocked = func(from, _ string, sent Message) bool { return from == m[0].name && sent.Appends() && s.now%16 != 0 }
-	require.InDelta(t, 1, s.mostCopies(m[0], 20*steadyTicks), 0.1)
-}
-
-func TestASlowFollowerInAChainLeavesNoOtherBehind(t *testing.T) {
-	s, m := chained(t)
+func TestASlowFollowerLeavesNoOtherBehind(t *testing.T) {
+	s, m := busy(t)
 	s.blocked = func(_, to string, sent Message) bool {
 		return to == m[3].name && sent.Appends() && s.now%(3*slowTicks) != 0
 	}
@@ -120,22 +96,8 @@ func TestASlowFollowerInAChainLeavesNoOtherBehind(t *testing.T) {
 	require.GreaterOrEqual(t, m[4].node.last.Index+2, m[0].node.last.Index)
 }
 
-func TestReplicasThatReturnTogetherCatchUpInAChain(t *testing.T) {
-	s, m := chained(t)
-	s.crash(m[2])
-	s.carried(m[0], 100)
-	s.crash(m[3])
-	s.carried(m[0], 200)
-	s.start(m[2])
-	s.start(m[3])
-	carried := s.carried(m[0], slowTicks)
-	require.Less(t, carried[m[1].name+m[2].name]+carried[m[1].name+m[3].name], 20, "saves wait for its link")
-	require.Positive(t, carried[m[3].name+m[2].name]+carried[m[2].name+m[3].name])
-	require.True(t, s.serves(slowTicks))
-}
-
 func TestNoSaveWaitsForAReplicaThatIsStillCatchingUp(t *testing.T) {
-	s, m := chained(t)
+	s, m := busy(t)
 	s.crash(m[1])
 	s.carried(m[0], slowTicks)
 	s.start(m[1])
@@ -148,21 +110,8 @@ func TestNoSaveWaitsForAReplicaThatIsStillCatchingUp(t *testing.T) {
 	}
 }
 
-func TestAStarvedFollowerThatSavesWaitForFeedsNobody(t *testing.T) {
-	s, m := chained(t)
-	s.crash(m[3])
-	s.crash(m[4])
-	s.carried(m[0], 100)
-	m[0].node.SetApplyTime(m[1].name, 2*time.Microsecond)
-	m[0].node.SetApplyTime(m[2].name, 4*time.Microsecond)
-	s.start(m[3])
-	carried := s.carried(m[0], slowTicks)
-	require.Zero(t, carried[m[2].name+m[3].name])
-	require.Greater(t, carried[m[1].name+m[3].name], 100)
-}
-
 func TestAFeederKeepsNoDeadLeaderAlive(t *testing.T) {
-	s, m := chained(t)
+	s, m := busy(t)
 	s.propose(m[0])
 	s.deliver()
 	s.deliver()
@@ -170,35 +119,23 @@ func TestAFeederKeepsNoDeadLeaderAlive(t *testing.T) {
 	require.True(t, s.until(leastLease+3*turnTicks, func() bool { return s.leader() != m[0] && s.leader() != nil }), "%s", s)
 }
 
-func TestAChainBeginsWithTheBranchThatIsAhead(t *testing.T) {
-	for slow := 1; slow <= 2; slow++ {
-		s, m := serving(t, 3, Config{})
-		s.run(openingTicks)
-		s.blocked = func(_, to string, sent Message) bool { return to == m[slow].name && sent.Appends() }
-		s.carried(m[0], 2*lagTicks)
-		m[0].node.chain.heavyUntil, m[0].node.chain.full.until = math.MaxInt, math.MaxInt
-		require.Zero(t, s.longestWait(m[0], lagTicks))
-	}
-}
-
-func TestTheFirstOfAChainKeepsItsPlaceBehindAQueue(t *testing.T) {
-	s, m := chained(t)
-	m[0].node.chain.full.until = math.MaxInt
+func TestAFeederKeepsItsPlaceBehindAQueue(t *testing.T) {
+	s, m := busy(t)
 	m[0].node.SetGrace(m[1].name, time.Second)
 	s.blocked = func(from, to string, _ Message) bool { return from == m[1].name && to == m[0].name }
-	require.Zero(t, s.carried(m[0], lagTicks-1)[m[0].name+m[2].name])
+	require.Equal(t, lagTicks-1, s.carried(m[0], lagTicks-1)[m[0].name+m[1].name])
 }
 
 func TestAFollowerLeavesAFeederWhoseLinkIsTooThin(t *testing.T) {
 	s, m := zoned(t)
 	m[0].node.cfg.Congested = func(name string) bool { return name == m[2].name }
 	s.thin(m[2], 0.5)
-	s.carried(m[0], 3*fallingTicks)
+	s.carried(m[0], slowTicks)
 	require.GreaterOrEqual(t, m[4].node.last.Index+2, m[0].node.last.Index)
 }
 
-func TestANewLeaderUnderAHeavyLoadStartsWithAChainOfThoseThatKeepUp(t *testing.T) {
-	s, m := chained(t)
+func TestANewLeaderUnderAHeavyLoadStartsWithThoseThatKeepUp(t *testing.T) {
+	s, m := busy(t)
 	s.blocked = func(_, to string, sent Message) bool { return to == m[3].name && len(sent.raft.GetEntries()) > 0 }
 	s.carried(m[0], 100)
 	m[2].node.SetDistances(m[0].node.distances)
@@ -206,4 +143,35 @@ func TestANewLeaderUnderAHeavyLoadStartsWithAChainOfThoseThatKeepUp(t *testing.T
 	require.True(t, s.until(10, func() bool { return s.leader() == m[2] }))
 	require.LessOrEqual(t, s.longestWait(m[2], openingTicks), lateTicks)
 	require.False(t, m[2].node.peer(m[3].name).route.needed)
+}
+
+func TestUnderAHeavyLoadTheLinkThatTheNextLeaderNeedsIsInUse(t *testing.T) {
+	s, m := busy(t)
+	m[0].node.SetDistances(s.distancesOf(m, [3][3]int{{1, 10, 14}, {10, 1, 19}, {14, 19, 1}}))
+	s.carried(m[0], lagTicks)
+	require.Equal(t, map[string]int{
+		m[0].name + m[1].name: 50, m[0].name + m[2].name: 50, m[1].name + m[3].name: 50, m[2].name + m[4].name: 50,
+	}, s.carried(m[0], 50))
+}
+
+func TestAStarvedFeederHoldsItsFollowerUpForUnderASecond(t *testing.T) {
+	for _, pace := range []float64{0.2, 0.6, 0.9} {
+		s, m := busy(t)
+		s.starve(m[2], pace)
+		var lagging int
+		for range 4 * steadyTicks {
+			if s.carried(m[0], 1); m[4].node.last.Index+lagTicks < m[0].node.last.Index {
+				lagging++
+			}
+		}
+		require.Less(t, lagging, lagTicks, pace)
+	}
+}
+
+func TestAChangeOfFeederSendsOnlyWhatIsUnacknowledgedAgain(t *testing.T) {
+	s, m := busy(t)
+	m[2].frozen = true
+	carried := s.carried(m[0], steadyTicks)
+	require.LessOrEqual(t, carried[m[0].name+m[4].name]+carried[m[1].name+m[4].name]+carried[m[3].name+m[4].name], steadyTicks+1)
+	require.GreaterOrEqual(t, m[4].node.last.Index+2, m[0].node.last.Index)
 }
