@@ -107,6 +107,7 @@ func TestNoSaveWaitsForAReplicaThatIsStillCatchingUp(t *testing.T) {
 	s.carried(m[0], 5)
 	for range 3 * steadyTicks {
 		require.Zero(t, s.longestWait(m[0], 1))
+		require.False(t, m[0].node.peer(m[1].name).route.needed)
 	}
 }
 
@@ -116,7 +117,9 @@ func TestAFeederKeepsNoDeadLeaderAlive(t *testing.T) {
 	s.deliver()
 	s.deliver()
 	m[0].frozen, m[1].frozen = true, true
-	require.True(t, s.until(leastLease+3*turnTicks, func() bool { return s.leader() != m[0] && s.leader() != nil }), "%s", s)
+	s.run(doubtTicks)
+	require.GreaterOrEqual(t, m[4].node.election.silent, doubtTicks-1)
+	require.True(t, s.until(leastLease+3*turnTicks-doubtTicks, func() bool { return s.leader() != m[0] && s.leader() != nil }), "%s", s)
 }
 
 func TestAFeederKeepsItsPlaceBehindAQueue(t *testing.T) {

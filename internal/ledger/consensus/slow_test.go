@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,7 +90,8 @@ func TestDisksThatAllTurnSlowAtOnceCostNoElection(t *testing.T) {
 // A new leader commits nothing until its followers have caught up, which takes them several writes. Each is stalled for most of
 // those, while the other still vouches for it from before.
 func TestALeaderThatReachesAllItsSlowFollowersDoesNotResign(t *testing.T) {
-	for slowness := 30; slowness < 50; slowness += 3 {
+	for play := range 14 {
+		slowness, firstLost := 30+3*(play/2), play%2 == 1
 		s, m := serving(t, 3, Config{})
 		s.cutOff(m[0])
 		for range 600 {
@@ -100,6 +102,9 @@ func TestALeaderThatReachesAllItsSlowFollowersDoesNotResign(t *testing.T) {
 		s.packets, s.blocked, s.distance, s.slowness = nil, nil, 3, slowness
 		require.True(t, s.until(1000, func() bool { return s.leader() != nil }))
 		term := s.leader().term()
+		if firstLost { // Its streams then begin again, after a probe.
+			s.packets = slices.DeleteFunc(s.packets, func(p *packet) bool { return p.message.Appends() })
+		}
 		require.True(t, s.commits(2000), "writes of %d ticks:%s", slowness, s)
 		require.Equal(t, term, m[0].term(), "writes of %d ticks", slowness)
 	}

@@ -77,8 +77,10 @@ func TestAStreamLeavesLittleWaitingForItsLink(t *testing.T) {
 		return bytes
 	}
 	s.blocked = func(_, to string, sent Message) bool { return to == m[1].name && sent.Appends() }
-	s.load(m[0], 30)
-	require.LessOrEqual(t, m[0].node.cfg.Queued(m[1].name), (queuedTicks+2)*loadBytes)
+	for range 30 {
+		s.load(m[0], 1)
+		require.LessOrEqual(t, m[0].node.cfg.Queued(m[1].name), (queuedTicks+2)*loadBytes)
+	}
 	s.blocked = nil
 	s.load(m[0], lagTicks)
 	require.Equal(t, m[0].node.last, m[1].node.last)
@@ -86,8 +88,8 @@ func TestAStreamLeavesLittleWaitingForItsLink(t *testing.T) {
 
 func TestAFeederThatMustOftenWaitForItsLinkLosesNoGround(t *testing.T) {
 	s, m := busy(t)
-	m[3].node.cfg.Congested = func(string) bool { return true } // So its allowance stays small.
-	m[3].node.cfg.Queued = func(string) int { return s.now % owedTicks * mostWindow }
+	m[2].node.cfg.Congested = func(string) bool { return true } // So its allowance stays small.
+	m[2].node.cfg.Queued = func(string) int { return s.now % owedTicks * mostWindow }
 	for range 3 * steadyTicks {
 		s.load(m[0], 1)
 		require.GreaterOrEqual(t, m[4].node.last.Index+lagTicks, m[0].node.last.Index)
@@ -103,13 +105,13 @@ func TestALeaderThatIsLeftAloneIsNoLongerLate(t *testing.T) {
 
 func TestAFollowerLeavesAFeederThatKeepsUpAndPassesLittleOn(t *testing.T) {
 	s, m := busy(t)
-	s.thin(m[3], 0.25)
+	s.thin(m[2], 0.25)
 	var most uint64
 	for range 2 * mostStandTicks {
 		s.carried(m[0], 1)
 		most = max(most, m[0].node.last.Index-m[4].node.last.Index)
 	}
-	require.LessOrEqual(t, most, uint64(steadyTicks))
+	require.LessOrEqual(t, most, uint64(slowTicks/2))
 	require.GreaterOrEqual(t, min(m[3].node.last.Index, m[4].node.last.Index)+2, m[0].node.last.Index)
 }
 
