@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/cli/install"
+	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
@@ -85,7 +87,8 @@ func (a *app) restoreCommand() *cobra.Command {
 		Use:   "restore FOLDER",
 		Short: "Make a new ledger from a backup",
 		Long: `Make a new ledger from a backup, after a majority of the replicas' disks are lost. Stop every replica
-first. Start the one whose credentials are given, and bring the others back with 'regioncheck replica
+first, and name any whose machine is out of reach as --stopped.
+Start the one whose credentials are given, and bring the others back with 'regioncheck replica
 replace' and empty data folders. Checks get retry-later until two of three, or four of five, have
 copied the ledger, so remove any that will not return. If the other nodes are lost too, use
 'regioncheck recover'.
@@ -94,11 +97,19 @@ What was saved after the backup is lost. Older challenges get no new verdict, an
 sequence numbers jump, so that none is given twice. Later erasures and changes are applied again, from
 this replica's list, those given as --erasures, and the one in --archive. It needs --accept-loss, and
 otherwise exits with 3, without every replica's list, if the backup has verdicts that are not known to be
-committed, or if this replica or a coordinator may know of entries that the backup lacks.`,
+committed, or if this replica or a coordinator may know of entries that the backup lacks.
+If the ledger is known to have gone on after the backup, a missing list needs --without-list too.`,
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data --erasures l2.json --erasures l3.json",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error {
-		if err := requireStopped(cmd, replicas); err != nil {
+		folder := cmd.Flag("credentials").Value.String()
+		_, state, err := credentials.Load(folder)
+		if err != nil {
+			return err
+		}
+		addrs := map[string]string{self.Name: self.Addr}
+		maps.Copy(addrs, state.Cluster.Replicas)
+		if err := losses.stopped.check(cmd, replicas, addrs); err != nil {
 			return err
 		}
 		release, err := backup.Hold(vfs.Default, args[0])
@@ -106,7 +117,6 @@ committed, or if this replica or a coordinator may know of entries that the back
 			return err
 		}
 		defer release()
-		folder := cmd.Flag("credentials").Value.String()
 		noted, err := losses.check(cmd, args[0], self.Name, folder)
 		if err != nil {
 			return err

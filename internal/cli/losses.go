@@ -33,6 +33,9 @@ type lossFlags struct {
 
 	lists                []string
 	accept, erasuresOnly bool
+	// withoutLists names the replicas whose lists the operator has said are lost.
+	withoutLists []string
+	stopped      saidStopped
 	// without is only restore's, since recover gives up every coordinator.
 	without        givenUp
 	archiveAddress string
@@ -62,6 +65,8 @@ func (f *lossFlags) add(command *cobra.Command) {
 	command.Flags().StringVar(&f.archiveAddress, "archive", "", "`URL` of the replicas' archive, if they have one, which has a list too")
 	command.Flags().BoolVar(&f.erasuresOnly, "erasures-only", false, "apply only the lists' erasures, to undo an intruder's changes; revocations and holds are then lost too")
 	command.Flags().BoolVar(&f.accept, "accept-loss", false, "give up what a run without this flag names: verdicts that the backup lacks or cannot confirm, and replicas' lists")
+	command.Flags().StringSliceVar(&f.withoutLists, "without-list", nil, "`NAME` of a replica whose list is lost; erasures and revocations that came after the backup may be undone")
+	f.stopped.add(command)
 }
 
 func (f *lossFlags) addAuthority(command *cobra.Command) {
@@ -104,23 +109,51 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 	if err != nil {
 		return nil, err
 	}
-	lines = append(f.shortfallAdvice(), lines...)
-	if f.accept {
-		for _, line := range lines {
-			fmt.Fprintln(cmd.ErrOrStderr(), line)
-		}
-		if len(f.unverified) > 0 {
-			fmt.Fprintln(cmd.ErrOrStderr(), unverifiedAdvice(f.unverified))
-		}
-		return all, nil
+	wentOn := len(lines) > 0 || f.short.ArchiveHasMore || f.short.Lacks.Index > 0
+	lines = slices.Concat(f.shortfallAdvice(), lines, f.lossAdvice(losses, damaged))
+	if err := f.checkLists(losses, wentOn, lines); err != nil {
+		return nil, err
 	}
+	if len(lines) > 0 && !f.accept {
+		return nil, refuseLosses(lines, "To go on even so, add --accept-loss.")
+	}
+	for _, line := range lines {
+		fmt.Fprintln(cmd.ErrOrStderr(), line)
+	}
+	return all, nil
+}
+
+func refuseLosses(lines []string, wayOn string) error {
+	return &exitError{code: exitNo, message: "nothing was changed.\n" + strings.Join(lines, "\n") + "\n" + wayOn}
+}
+
+// checkLists keeps the acceptance of one loss from passing for that of another. Whoever goes back to an older backup on purpose must
+// give --accept-loss for its verdicts. That is just when erasures are likely to be undone, so each missing list must then be given up
+// by name. A whole list in the archive has every erasure that was answered.
+func (f *lossFlags) checkLists(losses backup.Losses, wentOn bool, lines []string) error {
+	missing := slices.DeleteFunc(f.missingLists(losses), func(name string) bool { return slices.Contains(f.withoutLists, name) })
+	if !wentOn || len(missing) == 0 || f.archive != nil && len(f.unverified) == 0 {
+		return nil
+	}
+	return refuseLosses(lines, fmt.Sprintf("--accept-loss gives up the later verdicts, and not those lists. If they are lost, add --without-list %s too.", strings.Join(missing, ",")))
+}
+
+// missingLists names the replicas that may know of an erasure which would be undone.
+func (f *lossFlags) missingLists(losses backup.Losses) []string {
+	// Each erasure and revocation that was answered is in the list of an archive that has such a backup.
+	if listed := losses.Shipped && f.archive != nil; f.onlyBackups || listed {
+		return nil
+	}
+	return slices.Clone(losses.Unheard)
+}
+
+func (f *lossFlags) lossAdvice(losses backup.Losses, damaged []string) (lines []string) {
 	if losses.Shipped {
 		lines = append(lines, "Verdicts that were returned after the end of the archive's backup would be lost.")
 	}
-	// Each erasure and revocation that was answered is in the list of an archive that has such a backup.
-	if listed := losses.Shipped && f.archive != nil; len(losses.Unheard) > 0 && !f.onlyBackups && !listed {
+	if missing := f.missingLists(losses); len(missing) > 0 {
 		lines = append(lines, fmt.Sprintf("Erasures and revocations could be undone without the lists of %s: give each one's %s, from its credentials folder, as --erasures.",
-			strings.Join(losses.Unheard, ", "), store.NoteFile))
+			strings.Join(missing, ", "), store.NoteFile))
 	}
 	if len(damaged) > 0 {
 		lines = append(lines, fmt.Sprintf("These lists were moved aside as damaged, and may be the only record of an erasure or a revocation: %s. "+
@@ -135,10 +168,7 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 	if losses.Unconfirmed > 0 {
 		lines = append(lines, unconfirmedAdvice(losses.Unconfirmed))
 	}
-	if len(lines) > 0 {
-		return nil, &exitError{code: exitNo, message: "nothing was changed.\n" + strings.Join(lines, "\n") + "\nTo go on even so, add --accept-loss."}
-	}
-	return all, nil
+	return lines
 }
 
 // wentOnAdvice compares a backup's end with the notes of the replica self, if there is one.

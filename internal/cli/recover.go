@@ -17,7 +17,6 @@ import (
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
-	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
@@ -46,7 +45,7 @@ The nodes are those of the backup. For new addresses give a plan, as for init: i
 coordinators replace the backup's, and its verifiers are added or replace their namesakes.
 
 If nothing was stolen, stop every replica and coordinator and add --keep-authority. Only those get new
-credentials, and their old ones are revoked. Verifiers, agents and clients go on as they are. From a URL, the new ledger
+credentials, and their old ones are revoked. Name any replica whose machine is out of reach as --stopped. Verifiers, agents and clients go on as they are. From a URL, the new ledger
 takes the archive over. Without it the authority is new, as a theft or a rehearsal needs: every verifier
 gets new credentials, and clients need the new ca.pem.
 
@@ -120,15 +119,10 @@ func (r *recovering) readFlags(a *app, cmd *cobra.Command) (err error) {
 	}
 	r.losses.open = r.Open
 	r.Progress = restoreProgress(cmd)
-	r.RequireStopped = func(replicas *ledger.Client) error { return requireStopped(cmd, replicas) }
-	return err
-}
-
-func requireStopped(cmd *cobra.Command, replicas *ledger.Client) error {
-	if _, err := replicaStatus(cmd, replicas); err == nil || errors.Is(err, ledger.ErrOnlySpares) || errors.As(err, new(rpc.OtherVersionError)) {
-		return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
+	r.RequireStopped = func(replicas *ledger.Client, addrs map[string]string) error {
+		return r.losses.stopped.check(cmd, replicas, addrs)
 	}
-	return nil
+	return err
 }
 
 func (r *recovering) fromArchive(cmd *cobra.Command, address, dir string) (made *install.Recovered, err error) {

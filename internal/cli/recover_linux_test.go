@@ -261,7 +261,7 @@ func TestAListThatArrivesLateRevokesWhateverHasChangedSince(t *testing.T) {
 	require.NoError(t, errors.Join(err, os.Remove(list), os.RemoveAll(filepath.Join(o.dir, "old-data"))))
 	require.NoError(t, os.Remove(filepath.Join(o.dir, "old/nodes/c1/ledger-erasures.json")), "or it would bring the changes at once")
 	require.NotContains(t, string(late), "stolen")
-	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss --without-list l1")
 	o.startAll()
 
 	o.must("nodes rotate v6")

@@ -109,7 +109,7 @@ func TestARestoreThatWasNeverStartedIsRefusedWithOtherCredentials(t *testing.T) 
 	o.write("token", o.must("replica add l2 --address 127.0.0.1:1"))
 	o.must("join l2 --token-file token")
 	o.loseTheData()
-	o.must("restore tape --credentials old/nodes/l1 --data unused --accept-loss")
+	o.must("restore tape --credentials old/nodes/l1 --data unused --accept-loss --without-list l2")
 	o.refused("restored for other credentials", "ledger --credentials l2 --data unused")
 }
 
@@ -220,7 +220,7 @@ func TestARestoreWithOnlyACoordinatorsListBringsBackNoOldBorder(t *testing.T) {
 
 	o.loseTheData()
 	require.NoError(t, os.Remove(filepath.Join(o.dir, "old/nodes/l1/ledger-erasures.json")))
-	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss --without-list l1")
 	o.startNodes()
 	require.Eventually(t, func() bool {
 		status, err := o.try("status")

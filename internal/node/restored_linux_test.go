@@ -24,7 +24,8 @@ func (c *cluster) restoreOnTheFirst(replicas ...string) (printed string) {
 		require.NoError(c.t, os.RemoveAll(c.data(name)))
 	}
 	first := replicas[0]
-	printed = c.must("restore", c.tape(), "--credentials", c.Credentials(first), "--data", c.data(first), "--accept-loss")
+	printed = c.must("restore", c.tape(), "--credentials", c.Credentials(first), "--data", c.data(first), "--accept-loss",
+		"--without-list", "l1,l2,l3,l4,l5")
 	c.run(first)
 	time.Sleep(10 * time.Second)
 	return printed

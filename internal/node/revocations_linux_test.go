@@ -141,7 +141,7 @@ func (c *cluster) restoreWithout(names ...string) {
 	for _, name := range names {
 		require.NoError(c.t, os.Remove(c.listOf(name)))
 	}
-	c.must("restore", c.tape(), "--credentials", c.Credentials("l1"), "--data", c.data("l1"), "--accept-loss")
+	c.must("restore", c.tape(), "--credentials", c.Credentials("l1"), "--data", c.data("l1"), "--accept-loss", "--without-list", "l1,l2,l3")
 }
 
 // recoverWith recovers the cluster, and puts the new credentials in place of the old.

@@ -27,7 +27,7 @@ func restoreBesideTheOthers(t *testing.T) (c *cluster, first *api.Verdict) {
 	time.Sleep(10 * time.Second)
 	c.stopAll()
 	require.NoError(t, os.RemoveAll(c.data("l1")))
-	c.must("restore", c.tape(), "--credentials", c.Credentials("l1"), "--data", c.data("l1"), "--accept-loss")
+	c.must("restore", c.tape(), "--credentials", c.Credentials("l1"), "--data", c.data("l1"), "--accept-loss", "--without-list", "l2,l3")
 	time.Sleep(10 * time.Second)
 	return c, first
 }
@@ -87,7 +87,7 @@ func TestARestoreDoesNotReplaceWhatTheOldLedgerReturnedAfterIt(t *testing.T) {
 		require.NoError(t, os.RemoveAll(c.data("l1")))
 		restore := []string{"restore", again, "--credentials", c.Credentials("l1"), "--data", c.data("l1")}
 		c.refused(3, "A coordinator was given entries that the backup lacks", restore...)
-		c.must(append(restore, "--accept-loss")...)
+		c.must(append(restore, "--accept-loss", "--without-list", "l2,l3")...)
 		c.runOnly(restoredSide, verifiers...)
 		require.True(t, c.reads(first))
 	})

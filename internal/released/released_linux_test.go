@@ -103,7 +103,7 @@ func TestABackupIsRestored(t *testing.T) {
 		t := c.t
 		c.prepare()
 		require.NoError(t, os.RemoveAll(c.path("data")))
-		c.must("restore", c.path("backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1"), "--accept-loss")
+		c.must("restore", c.path("backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1"), "--accept-loss", "--without-list", "l2,l3")
 		c.start("l1", "c1")
 		sameAnswers(t, c)
 	})
@@ -120,7 +120,7 @@ func TestTheListedRevocationsAreMadeAgain(t *testing.T) {
 		}
 		c.prepare()
 		require.NoError(t, os.RemoveAll(c.path("data")))
-		c.must("restore", c.path("early-backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1"), "--accept-loss")
+		c.must("restore", c.path("early-backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1"), "--accept-loss", "--without-list", "l2,l3")
 		c.start("l1", "c1")
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			_, status, _ := c.command("status")

@@ -121,6 +121,7 @@ func (w *network) parted(a, b string) bool {
 
 // relay stands in front of every port on which nodes hear other nodes, and has those listen behind it.
 func (n *nodes) relay(ctx context.Context) error {
+	n.relayed = true
 	bySource := map[string]string{}
 	for name, node := range n.byName {
 		bySource[node.source] = name

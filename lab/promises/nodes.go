@@ -17,6 +17,8 @@ type nodes struct {
 	site   *site
 	byName map[string]*node
 	network
+	// relayed says that a relay takes the connections to each replica, even to a dead one.
+	relayed bool
 
 	mu     sync.Mutex
 	faults []fault

@@ -114,6 +114,9 @@ func (d *drill) restore(backup, name string, since instant) {
 	d.wipe(name)
 	d.site.operator = name
 	args := []string{"--credentials", d.site.credentials(name), "--data", d.data(name)}
+	if d.relayed { // One drill says this of replicas that are only frozen.
+		args = append(args, "--stopped", strings.Join(replicaNames, ","))
+	}
 	d.expect(false, "without the other replicas' lists of erasures", append([]string{"restore", backup}, args...)...)
 	for _, other := range without(d.names, name) {
 		args = append(args, "--erasures", d.list(other))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,8 +43,8 @@ type Recovery struct {
 	KeepVersion bool
 	// Upgraded says that every verifier runs this release. With KeepAuthority, a backup of an earlier version needs one of the two.
 	Upgraded bool
-	// RequireStopped goes with KeepAuthority, and fails if one of the old replicas answers.
-	RequireStopped func(*ledger.Client) error
+	// RequireStopped goes with KeepAuthority, and fails if one of the old replicas may run. It is given their addresses by name.
+	RequireStopped func(*ledger.Client, map[string]string) error
 	// Data is the first replica's data folder.
 	Data     string
 	Progress backup.Progress
@@ -165,14 +166,15 @@ func (r *Recovery) checkSuccession(ctx context.Context, before *catalog.Snapshot
 	if err != nil {
 		return err
 	}
-	var addrs []string
+	byName := map[string]string{}
 	for _, old := range enrol.WithRole(before, identity.Ledger) {
-		addrs = append(addrs, old.Spec.Address)
+		byName[old.Spec.Name] = old.Spec.Address
 	}
+	addrs := slices.Collect(maps.Values(byName))
 	sockets.Names.Await(ctx, addrs)
 	client := ledger.NewClient(id, addrs)
 	defer client.Close()
-	return r.RequireStopped(client)
+	return r.RequireStopped(client, byName)
 }
 
 // replicasCertificates returns the fingerprints of those that are not revoked.

@@ -4,6 +4,7 @@
 #   moves   the first name server falls silent, and l3 returns at another address under its name. It must be heard again.
 #   tools   the first name server falls silent. The operator's commands that call replicas must still work.
 #   restore the first name server falls silent. `restore` must still see that replicas run. CONTROL=1 silences the second, here and in tools.
+#   unseen  both name servers fall silent. `restore` must not take the replicas for stopped.
 #   archive the bucket has a name too. The first name server falls silent, and the replicas restart. The backup must go on.
 # RIGS names the folder of the testers' scripts.
 . "${RIGS:-$(dirname "$0")/..}/elsewhere/resolvers.bash"
@@ -45,6 +46,12 @@ restore)
 	silence l1.ledger.test
 	regioncheck restore copy --credentials cluster/nodes/l1 --data second --accept-loss >said.txt 2>&1 && broken "a second ledger was made while every replica runs"
 	grep "a replica is still running" said.txt || broken "the running replicas were not seen: $(cut -c1-300 said.txt)"
+	;;
+unseen)
+	must regioncheck backup copy --credentials cluster/nodes/l1 >/dev/null
+	cuts "ip daddr {127.0.53.1, 127.0.53.2} drop;"
+	regioncheck restore copy --credentials cluster/nodes/l1 --data second --accept-loss >said.txt 2>&1 && broken "a second ledger was made while every replica runs"
+	grep -A3 "may still run" said.txt || setup_failed "it refused for another reason: $(cut -c1-300 said.txt)"
 	;;
 archive)
 	silence bucket.test

@@ -13,7 +13,7 @@ say("a partition, and then the larger side loses power")
 k.cut((old, new)), time.sleep(5), k.power_cut(*old)
 say(last_line(k.rc("backup", "survivor", "--credentials", k.creds("l1"), "--survivor")))
 k.stop("l1"), sh("mv %s lost" % k.data("l1"))
-say(last_line(k.rc("restore", "survivor", "--credentials", k.creds("l1"), "--data", k.data("l1"), "--accept-loss")))
+say(last_line(k.rc("restore", "survivor", "--credentials", k.creds("l1"), "--data", k.data("l1"), "--accept-loss", "--without-list", "l2,l3")))
 k.start("l1")
 without_witness(k, "c1")
 for n in "l2", "l3":  # A restored ledger gives no verdict until a majority have copied it.

@@ -14,7 +14,8 @@ if os.environ.get("RESTORE"):
     k.power_cut("l2"), k.cut((old, new)), drop(("127.0.0.1", ip("l3"))), k.start("l1"), time.sleep(3)
     say(last_line(k.rc("backup", "survivor", "--credentials", k.creds("l1"), "--survivor")))
     k.stop("l1"), sh("mv %s lost" % k.data("l1"))
-    say(last_line(k.rc("restore", "survivor", "--credentials", k.creds("l1"), "--data", k.data("l1"), "--accept-loss", "--without-coordinator", "c1,c2")))
+    say(last_line(k.rc("restore", "survivor", "--credentials", k.creds("l1"), "--data", k.data("l1"), "--accept-loss", "--without-coordinator", "c1,c2",
+                       "--without-list", "l2,l3", "--stopped", "l3")))
     k.start("l1")
     for n in "l2", "l3":  # A restored ledger gives no verdict until a majority have copied it.
         must(n + " is not removed", lambda: k.rc("replica", "remove", n, "--url", url("c1"), "--wait", "10s").returncode == 0 or "l1" in (now := k.members()) and n not in now)
