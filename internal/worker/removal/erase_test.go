@@ -31,6 +31,8 @@ type rig struct {
 	forgotten      atomic.Int64
 	hidden, absent atomic.Bool
 	undated        atomic.Bool
+	// searching, if set, is called during each search of a subject's past.
+	searching atomic.Pointer[func(subject string)]
 }
 
 // Latest fails in the archive while hidden is set.
@@ -38,7 +40,11 @@ func (r *rig) Latest(ctx context.Context, q ledger.Query) (ledger.Page, error) {
 	if r.hidden.Load() {
 		return ledger.Page{}, entry.ErrArchive
 	}
-	return r.Client.Latest(ctx, q)
+	page, err := r.Client.Latest(ctx, q)
+	if searching := r.searching.Load(); searching != nil {
+		(*searching)(q.Subject)
+	}
+	return page, err
 }
 
 // Status has a replica that is down while absent is set.
@@ -189,7 +195,7 @@ func TestAnErasureLeavesVerdictsBelowTheLeastAge(t *testing.T) {
 	require.ErrorContains(t, err, "it is enrolled")
 
 	later := time.UnixMilli(young.TimeMs).Add(2 * day)
-	erased, err := r.service.cover(t.Context(), "north", "alice", 2, later)
+	erased, err := r.service.cover(t.Context(), "north", "alice", 2, later, new(count))
 	require.NoError(t, err)
 	require.Equal(t, []uint64{old.Seq, 2, 1}, []uint64{erased.UpTo, erased.Verdicts, erased.Kept})
 	require.Equal(t, young.TimeMs, erased.KeptFromMs)
@@ -269,7 +275,7 @@ func TestAnErasureCoversTheVerdictsThatARestoreLost(t *testing.T) {
 	floor := uint64(time.Now().UnixMicro())
 	r.service.Ledger = recovered{r, floor}
 	for leastAge, upTo := range map[uint32]uint64{0: floor, 2: floor, 5: 0} {
-		erasure, err := r.service.cover(t.Context(), "north", "alice", leastAge, time.Now().Add(3*day))
+		erasure, err := r.service.cover(t.Context(), "north", "alice", leastAge, time.Now().Add(3*day), new(count))
 		require.NoError(t, err)
 		require.Equal(t, upTo, erasure.UpTo)
 	}
@@ -293,7 +299,7 @@ func TestAnErasureCoversTheVerdictsThatARollbackLost(t *testing.T) {
 	r.save(t, "alice")
 	givenUp := uint64(time.Now().UnixMicro())
 	r.service.Ledger = rolledBack{r, givenUp}
-	erasure, err := r.service.cover(t.Context(), "north", "alice", 0, time.Now())
+	erasure, err := r.service.cover(t.Context(), "north", "alice", 0, time.Now(), new(count))
 	require.NoError(t, err)
 	require.Equal(t, givenUp, erasure.UpTo)
 }
@@ -306,7 +312,7 @@ func TestAnErasureUnderALeastAgeCoversTheExpiredVerdictsThatAreOldEnough(t *test
 	young := r.save(t, "bob")
 	require.NoError(t, r.service.expire(t.Context(), "north", dueAt(time.UnixMilli(young.TimeMs))))
 	for keptFromMs, covered := range map[int64]bool{young.TimeMs: true, expired.TimeMs: false} {
-		erasure, err := r.service.cover(t.Context(), "north", "alice", 1, time.UnixMilli(keptFromMs).Add(day))
+		erasure, err := r.service.cover(t.Context(), "north", "alice", 1, time.UnixMilli(keptFromMs).Add(day), new(count))
 		require.NoError(t, err)
 		require.Equal(t, covered, erasure.Covers(expired.Seq, expired.TimeMs))
 		require.False(t, erasure.Covers(young.Seq, young.TimeMs))

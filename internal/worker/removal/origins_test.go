@@ -30,6 +30,13 @@ func (c counting) Latest(ctx context.Context, q ledger.Query) (ledger.Page, erro
 	return c.Ledger.Latest(ctx, q)
 }
 
+func (c counting) Read(ctx context.Context, q ledger.Query) (ledger.Page, error) {
+	if q.Subject != "" { // A second try counts only what is new.
+		c.meanwhile()
+	}
+	return c.Ledger.Read(ctx, q)
+}
+
 // erasing is a store in which something happens between an erasure's commit and its answer.
 type erasing struct {
 	catalog.Store

@@ -142,7 +142,7 @@ func TestAVerdictThatWasDatedEarlyIsKeptForItsWholePeriod(t *testing.T) {
 		return r.whole(t, "alice")
 	}
 	require.Equal(t, 1, whole(50*day))
-	erasure, err := r.service.cover(t.Context(), "north", "alice", 2, dated.Add(40*day))
+	erasure, err := r.service.cover(t.Context(), "north", "alice", 2, dated.Add(40*day), new(count))
 	require.NoError(t, err)
 	require.Zero(t, erasure.UpTo, "a least age keeps it too")
 
@@ -174,7 +174,7 @@ func TestALeastAgeCountsTheSetAsideVerdictsThatItKeeps(t *testing.T) {
 		_, err = r.Txn(t.Context(), ledger.Txn{Put: []ledger.KV{aside}})
 		require.NoError(t, err)
 	}
-	erasure, err := r.service.cover(t.Context(), "north", "alice", 5, time.Now())
+	erasure, err := r.service.cover(t.Context(), "north", "alice", 5, time.Now(), new(count))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, erasure.Kept)
 }
