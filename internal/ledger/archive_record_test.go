@@ -35,14 +35,19 @@ func (s shipper) restartWith(archive pack.Archive) {
 // backupAge returns what the alert looks at.
 func (s shipper) backupAge() time.Duration {
 	s.t.Helper()
-	families, err := s.Leader().Metrics.Gather()
-	require.NoError(s.t, err)
+	return time.Duration(gauge(s.t, s.Leader(), "regioncheck_ledger_backup_age_seconds")) * time.Second
+}
+
+func gauge(t *testing.T, n *ledgertest.Node, name string) int {
+	t.Helper()
+	families, err := n.Metrics.Gather()
+	require.NoError(t, err)
 	for _, family := range families {
-		if family.GetName() == "regioncheck_ledger_backup_age_seconds" {
-			return time.Duration(family.GetMetric()[0].GetGauge().GetValue() * float64(time.Second))
+		if family.GetName() == name {
+			return int(family.GetMetric()[0].GetGauge().GetValue())
 		}
 	}
-	require.FailNow(s.t, "the backup's age is not among the metrics")
+	require.FailNow(t, "no such metric", name)
 	return 0
 }
 

@@ -19,6 +19,7 @@ import (
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/pki/identity"
 )
 
 // landsWithin is no multiple of the minute between the backup's ordinary sweeps, which would hide a missing last listing.
@@ -96,6 +97,49 @@ func TestAPurgeWaitsForLateUploadsOnlyOnceEveryReplicaHasPurged(t *testing.T) {
 		require.False(t, s.saysPurged(), "it may have sent an upload as it woke")
 		time.Sleep(15 * time.Second)
 		require.True(t, s.saysPurged())
+	})
+}
+
+func TestAPurgeEndsThoughTheLeadMovesMoreOftenThanItsWaitLasts(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShippingPromptly(t, 3)
+		s.save(forgotten)
+		remove(t, s.Client(), forgotten)
+		awaitPurge(t, s.Cluster)
+		for began := time.Now(); !s.saysPurged(); {
+			require.Less(t, time.Since(began), 3*landsWithin, "each leader begins the wait again")
+			time.Sleep(landsWithin / 3)
+			if time.Since(began) < landsWithin {
+				require.False(t, s.saysPurged(), "the wait was cut short")
+			}
+			if !s.saysPurged() {
+				_, followers := s.Roles()
+				require.NoError(t, s.NewClient(identity.Ledger).Prefer(patient(t), followers[0].Name))
+				time.Sleep(2 * time.Second)
+			}
+		}
+	})
+}
+
+func TestARemovalWhoseLastListingIsOverdueCountsAsPending(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startShippingPromptly(t, 3)
+		s.save(forgotten)
+		leader, followers := s.Roles()
+		followers[0].Stop() // No wait begins without it.
+		remove(t, s.Client(), forgotten)
+		time.Sleep(landsWithin)
+		require.Zero(t, gauge(t, leader, "regioncheck_ledger_pending_removals"))
+		time.Sleep(2 * landsWithin)
+		require.False(t, s.saysPurged())
+		for _, n := range []*ledgertest.Node{leader, followers[1]} {
+			require.Equal(t, 1, gauge(t, n, "regioncheck_ledger_pending_removals"))
+		}
+
+		followers[0].Start()
+		time.Sleep(3 * landsWithin)
+		require.True(t, s.saysPurged())
+		require.Zero(t, gauge(t, leader, "regioncheck_ledger_pending_removals"))
 	})
 }
 

@@ -86,8 +86,7 @@ func newMetrics(r *Replica) *metrics {
 	count("lost_packs", "Packs that were found missing or altered, and are not repaired.", func(e *engine) int { return e.upkeep.Scrubber.Lost() })
 	flag("archive_failing", "1 if the archive cannot be reached, written or purged, or lacks a pack.", func() bool { return r.member().ArchiveProblem != "" })
 	count("pending_removals", "Erasures and expiries whose data may still be on this disk or in the archive.", func(e *engine) int {
-		_, _, pending := e.upkeep.Purges.Progress(e.currentStatus().Leader)
-		return pending
+		return e.upkeep.PendingRemovals(e.currentStatus().Leader)
 	})
 	count("backup_age_seconds", "Age of the oldest entry that the backup in the archive lacks, on the leader.", func(e *engine) int { return int(math.Ceil(e.upkeep.Backup.Age().Seconds())) })
 	saves := with.NewCounterVec(prometheus.CounterOpts{

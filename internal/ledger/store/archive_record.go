@@ -33,10 +33,19 @@ type ArchiveRecord struct {
 	LastListedRev uint64 `json:"last_listed_rev,string,omitzero"`
 	// PartlyListed goes further, while locked packs hold some tenants' removals up.
 	PartlyListed entry.PartialPurge `json:"partly_listed,omitzero"`
+	// LateWait is a wait for late uploads that the next leader may finish. It is written from cluster version 5.
+	LateWait LateWait `json:"late_wait,omitzero"`
 	// Bases are the first of the backup's bases after some removals, in order. They begin with the last removal that has left the backup.
 	Bases []Base `json:"bases,omitempty"`
 	// Watch is the last wait for the holder of an earlier epoch to stand still.
 	Watch HolderWatch `json:"watch,omitzero"`
+}
+
+// A LateWait says that no upload with data of the removals up to Rev can land after a time of an epoch.
+type LateWait struct {
+	Rev    uint64 `json:"rev,string"`
+	Epoch  uint64 `json:"epoch,string"`
+	EndsMs int64  `json:"ends_ms"`
 }
 
 // A Base says that the log after the entry Last has no data of the removals up to Rev.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -14,10 +15,14 @@ import (
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/steady"
 	"regioncheck/internal/ledger/store"
 )
 
-var lastListings = version.Since(version.V4, "purges that wait for late uploads")
+var (
+	lastListings  = version.Since(version.V4, "purges that wait for late uploads")
+	recordedWaits = version.Since(version.V5, "waits for late uploads that outlast a leader")
+)
 
 const lastListingPause = time.Second
 
@@ -30,7 +35,9 @@ var errBackupUnswept = fmt.Errorf("%w: the backup has not been listed without re
 //  2. It waits for as long as the archive may take to carry out a request.
 //  3. It lists the backup, the packs and the parts of what has been deleted once more, deletes what has come, and records that in the ledger.
 //
-// Only the record lasts: a new leader begins the waits again. run's goroutine owns the listings.
+// What step 1 has shown stays true whoever leads. So the ledger also records one wait at a time, which a later leader of that epoch
+// finishes. It begins the others again, and records the latest of them next. So however often the lead moves, a purge takes at most two waits.
+// run's goroutine owns the listings.
 type lastLister struct {
 	*host
 	purger *store.Purger
@@ -45,6 +52,8 @@ type listings struct {
 	term uint64
 	// waits are in the order of their revisions.
 	waits []lateWait
+	// recorded is the last of the ledger's waits that this leader has taken over or made.
+	recorded store.LateWait
 	// tombstonesAt is when a wait is next begun for the tombstones' sake, if there is no other.
 	tombstonesAt time.Time
 	// sighted are tombstones that no wait could take yet.
@@ -94,6 +103,22 @@ func (l *lastLister) unlistedFrom() (uint64, entry.PartialPurge) {
 	return record.LastListedRev + 1, record.PartlyListed
 }
 
+// overdue counts the removals that are still unlisted after the time of two waits. Until then they are no sign of trouble, and a
+// ledger that erases all day always has some.
+func (l *lastLister) overdue() (count int) {
+	from, partly := l.unlistedFrom()
+	if from == 0 {
+		return 0
+	}
+	dueMs := l.clock.NowMs() - 2*pack.LandsWithin(l.cfg.Archive).Milliseconds()
+	for _, r := range l.store.Removals().Between(from-1, math.MaxUint64) {
+		if r.AtMs < dueMs && !partly.Finished(r.Tenant, r.Rev) {
+			count++
+		}
+	}
+	return count
+}
+
 func (l *lastLister) step(ctx context.Context) error {
 	status := l.ledger.Status()
 	if status.Term != l.term {
@@ -106,9 +131,11 @@ func (l *lastLister) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	l.takeOverWait(record)
 	if err := l.beginWait(ctx, record.LastListedRev); err != nil {
 		return err
 	}
+	l.recordWait(record)
 	switch now := time.Now(); {
 	case len(l.waits) > 0 && !now.Before(l.waits[0].ends):
 		if err := l.listAgain(ctx, l.waits[0], record.LastListedRev); err != nil {
@@ -124,6 +151,53 @@ func (l *lastLister) step(ctx context.Context) error {
 		return l.locked.err
 	}
 	return nil
+}
+
+// takeOverWait puts an earlier leader's wait first, once this replica has purged as far.
+func (l *lastLister) takeOverWait(record store.ArchiveRecord) {
+	earlier := record.LateWait
+	purged, partly, _ := l.purges.Progress(true)
+	if earlier == l.recorded || earlier.Rev <= record.LastListedRev || !l.isCurrent(earlier.Epoch) || max(purged, partly.Rev) < earlier.Rev {
+		return
+	}
+	// Within an epoch the ledger's time may step forward by so much.
+	wait := lateWait{rev: earlier.Rev, ends: l.localTime(earlier.EndsMs).Add(steady.MaxSlip)}
+	if !l.setBase(&wait) {
+		return
+	}
+	later := slices.DeleteFunc(l.waits, func(w lateWait) bool { return w.rev < wait.rev })
+	l.waits = slices.Insert(later, 0, wait)
+	l.recorded = earlier
+}
+
+// recordWait leaves the latest wait for the next leader, unless the ledger has one that is under way.
+func (l *lastLister) recordWait(record store.ArchiveRecord) {
+	applied, listed := l.store.Applied(), max(record.LastListedRev, record.PartlyListed.Rev)
+	underWay := record.LateWait.Rev > listed && record.LateWait.Epoch == applied.Epoch
+	if underWay || len(l.waits) == 0 || !recordedWaits.On(applied.Version) || !l.isCurrent(applied.Epoch) {
+		return
+	}
+	if last := l.waits[len(l.waits)-1]; last.rev > listed {
+		l.recorded = store.LateWait{Rev: last.rev, Epoch: applied.Epoch, EndsMs: l.ledgerTime(last.ends)}
+		_ = l.changeArchiveRecord(func(r *store.ArchiveRecord) { r.LateWait = l.recorded }) // It is tried again.
+	}
+}
+
+func (l *lastLister) isCurrent(epoch uint64) bool {
+	return epoch == l.store.Applied().Epoch && epoch == l.clock.Read().Epoch
+}
+
+// setBase reports whether the backup, if there is one, has a base without the wait's data.
+func (l *lastLister) setBase(wait *lateWait) bool {
+	if !l.ships() {
+		return true
+	}
+	writer := l.backup.writer.Load()
+	if writer == nil || writer.Purged() < wait.rev {
+		return false
+	}
+	wait.base = writer.PurgedBase()
+	return true
 }
 
 // beginWait takes step 1, if there is anything new to wait for.
@@ -146,12 +220,8 @@ func (l *lastLister) beginWait(ctx context.Context, listedRev uint64) error {
 		return nil
 	}
 	wait := lateWait{rev: rev}
-	if l.ships() {
-		writer := l.backup.writer.Load()
-		if writer == nil || writer.Purged() < rev {
-			return nil
-		}
-		wait.base = writer.PurgedBase()
+	if !l.setBase(&wait) {
+		return nil
 	}
 	tombstones, err := l.tombstonesUpTo(ctx, rev)
 	if err != nil {

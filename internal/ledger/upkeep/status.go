@@ -24,6 +24,12 @@ func (s *Service) Report(m *entry.Member) {
 	}
 }
 
+// PendingRemovals counts those that the replica has yet to purge or, if there are more of them, those whose last listing is overdue.
+func (s *Service) PendingRemovals(leads bool) int {
+	_, _, unpurged := s.Purges.Progress(leads)
+	return max(unpurged, s.lastLister.overdue())
+}
+
 // Unable returns which of a leader's jobs in this package the replica could not do. It never waits.
 func (s *Service) Unable(leads bool) placement.Duties {
 	return s.Tombstones.unable() | s.selfCheck.unable(leads)
