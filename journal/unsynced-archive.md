@@ -23,7 +23,7 @@ The files must not fill a disk. They go early, oldest first, while they are larg
 | What | After a power cut of the store |
 |---|---|
 | A whole pack that a purge has written again | It goes through a file, which is kept like a new one |
-| Slices that a purge has replaced | The replica looks at them again after the wait, which is before the last listing. [The rest is open](bugs/bucket-loses-a-purged-slice.md) |
+| Slices that a purge has replaced | The replica [keeps copies](bugs/bucket-loses-a-purged-slice.md), and looks at them again after the wait, which is before the last listing |
 | Objects that a purge has deleted | The last listing finds them, 15 minutes later |
 | The search index | A lost shard is rebuilt from the packs |
 | The backup's pieces and base | The leader lists them each minute, and ships what is missing or puts a new base. A loss of every replica before that loses more than the last seconds |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/store"
 )
 
 const (
@@ -180,4 +182,95 @@ func TestADamagedKeptFileGivesWayToItsObject(t *testing.T) {
 		require.Contains(t, audit(t, s.Client()), saved)
 		require.Empty(t, s.member().ArchiveProblem)
 	})
+}
+
+func (s shipper) checkFirstPack() error {
+	snap, err := store.ReadSnapshot(s.Nodes[0].Disk, ledgertest.Dir)
+	require.NoError(s.t, err)
+	return pack.Folder{FS: s.Nodes[0].Disk, Dir: packsDir, Archive: s.archive}.Check(s.t.Context(), &snap.Packs[0])
+}
+
+func sliceCopies(n *ledgertest.Node) pack.SliceCopies {
+	return pack.SliceCopies{FS: n.Disk, Dir: ledgertest.Dir + "/replaced"}
+}
+
+// copiedBy returns the packs of whose slices a replica has copies.
+func (s shipper) copiedBy(n *ledgertest.Node) []pack.Info {
+	packs, err := sliceCopies(n).Packs()
+	require.NoError(s.t, err)
+	return packs
+}
+
+func TestASliceOutlastsAPowerCutOfTheStoreJustAfterItsPurge(t *testing.T) {
+	t.Parallel()
+	for fault, inflict := range map[string]func(s shipper, name, before any){
+		"lost":   func(s shipper, name, _ any) { s.archive.Objects.Delete(name) },
+		"empty":  func(s shipper, name, _ any) { s.archive.Objects.Store(name, []byte{}) },
+		"undone": func(s shipper, name, before any) { s.archive.Objects.Store(name, before) },
+	} {
+		for when, restarts := range map[string]bool{"alone": false, "with the replica's restart": true} {
+			simtest.Run(t, fault+" "+when, func(t *testing.T) {
+				s, changed := unsyncedPurge(t, slicedVerdicts)
+				for name, before := range changed {
+					inflict(s, name, before)
+				}
+				if restarts {
+					s.Nodes[0].ScrubEvery = 6 * time.Minute // It paces the wait for the archive's holder too, which takes half as long.
+					s.restartWith(s.archive)
+					time.Sleep(syncsAfter)
+				}
+				time.Sleep(syncsAfter + time.Minute)
+				require.NoError(t, s.checkFirstPack())
+				require.Empty(t, packtest.Stored{}.AddArchive(t, s.archive).Holding([]byte(forgotten)))
+				time.Sleep(syncsAfter + time.Minute)
+				require.Empty(t, s.copiedBy(s.Nodes[0]))
+			})
+		}
+	}
+}
+
+// A peer purges the slice next, and the replica that had purged it before must not keep its copy.
+func TestAnErasureReachesTheCopiesOfSlicesThatWerePurgedJustBefore(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := shipper{ledgertest.New(t, 3), t, &packtest.Archive{SyncsAfter: syncsAfter}}
+		for _, n := range s.Nodes {
+			n.Window, n.Archive, n.ScrubEvery = 64<<20, s.archive, seldom
+			n.Start()
+		}
+		s.AwaitReady()
+		c := s.Client()
+		subjects := []string{forgotten + "-1", forgotten + "-2", forgotten + "-3"}
+		var proposals []ledger.Proposal
+		for _, subject := range append(subjects, slices.Repeat([]string{"ann"}, slicedVerdicts)...) {
+			proposals = append(proposals, proposal(c, "north", subject))
+		}
+		for _, result := range c.SaveAll(patient(t), proposals) {
+			require.NoError(t, result.Err)
+		}
+		s.packAndUpload()
+		time.Sleep(syncsAfter + time.Minute)
+		require.Zero(t, s.packFiles())
+
+		for _, subject := range subjects {
+			holder := s.Nodes[max(0, slices.IndexFunc(s.Nodes, func(n *ledgertest.Node) bool { return len(s.copiedBy(n)) > 0 }))]
+			holder.Freeze()
+			remove(t, c, subject)
+			time.Sleep(10 * time.Second)
+			holder.Thaw()
+			awaitPurge(t, s.Cluster)
+			require.True(t, slices.ContainsFunc(s.Nodes, func(n *ledgertest.Node) bool { return len(s.copiedBy(n)) > 0 }))
+			for _, n := range s.Nodes {
+				s.requireOnlyCurrentCopies(n)
+			}
+		}
+	})
+}
+
+// requireOnlyCurrentCopies compares bytes, since a search of a lone slice would not see through its compression.
+func (s shipper) requireOnlyCurrentCopies(n *ledgertest.Node) {
+	for _, info := range s.copiedBy(n) {
+		stale, err := sliceCopies(n).Compare(s.t.Context(), s.archive, &info, func(name string) { s.t.Error("the archive lacks", name) })
+		require.NoError(s.t, err)
+		require.Empty(s.t, stale)
+	}
 }

@@ -20,6 +20,8 @@ type Purge struct {
 	Due []entry.Removal
 	// Consistent says that no slice can be older than the others of its pack, so tombstones need not be followed.
 	Consistent bool
+	// Replacing, if set, is given each slice before that replaces an earlier version, and can prevent it.
+	Replacing func(name string, object []byte) error
 }
 
 // concerns reports whether a removal applies to any number of the span.

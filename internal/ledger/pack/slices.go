@@ -66,10 +66,13 @@ type slice struct {
 }
 
 func (s *slice) encode(parts [][]byte) []byte {
-	b := codec.AppendList([]byte{sliceVersion}, parts, codec.AppendBytes)
+	return sealSlice(s.name, codec.AppendList([]byte{sliceVersion}, parts, codec.AppendBytes))
+}
+
+func sealSlice(name string, b []byte) []byte {
 	hash := sha256.New()
 	hash.Write(b)
-	hash.Write([]byte(s.name))
+	hash.Write([]byte(name))
 	return hash.Sum(b)
 }
 

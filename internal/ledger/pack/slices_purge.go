@@ -23,7 +23,7 @@ func (p Purge) PurgeSlices(r *Reader) error {
 	// left has the entries that each of those blocks still needs.
 	left := map[int]index{}
 	for _, block := range suspects {
-		if err := r.changePart(block, func(encoded []byte) ([]byte, error) {
+		if err := p.changePart(r, block, func(encoded []byte) ([]byte, error) {
 			if p.drops(r, block) {
 				left[block] = nil
 				return nil, nil
@@ -42,7 +42,7 @@ func (p Purge) PurgeSlices(r *Reader) error {
 		}
 	}
 	for _, n := range pages {
-		if err := r.changePart(len(r.blocks)+len(r.idPages)+n, func(page []byte) ([]byte, error) { return r.purgePage(n, page, left) }); err != nil {
+		if err := p.changePart(r, len(r.blocks)+len(r.idPages)+n, func(page []byte) ([]byte, error) { return r.purgePage(n, page, left) }); err != nil {
 			return err
 		}
 	}
@@ -67,7 +67,7 @@ func (r *Reader) purgePage(n int, page []byte, left map[int]index) ([]byte, erro
 }
 
 // changePart replaces a part by what change makes of it. If another replica changes the slice meanwhile, it begins again.
-func (r *Reader) changePart(part int, change func([]byte) ([]byte, error)) error {
+func (p Purge) changePart(r *Reader, part int, change func([]byte) ([]byte, error)) error {
 	for {
 		s, err := r.sliced.with(r.ctx, part)
 		if r.notUploaded(err) {
@@ -79,8 +79,14 @@ func (r *Reader) changePart(part int, change func([]byte) ([]byte, error)) error
 		if parts[i], err = change(s.parts[i]); err != nil || bytes.Equal(parts[i], s.parts[i]) {
 			return err
 		}
+		next := s.encode(parts)
+		if p.Replacing != nil {
+			if err := p.Replacing(s.name, next); err != nil {
+				return err
+			}
+		}
 		r.sliced.hold(s.name, nil)
-		if swapped, err := SwapObject(r.ctx, r.sliced.archive, s.name, s.object, s.encode(parts)); swapped || err != nil {
+		if swapped, err := SwapObject(r.ctx, r.sliced.archive, s.name, s.object, next); swapped || err != nil {
 			return err
 		}
 	}

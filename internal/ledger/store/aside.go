@@ -112,7 +112,7 @@ func (s *Store) HoldsNothing() bool {
 	if last, _ := s.LastIndex(); last > 0 || s.gap != nil { // It never fails.
 		return false
 	}
-	for _, folder := range []string{PacksDir, partsDir} {
+	for _, folder := range []string{PacksDir, partsDir, copiesDir} {
 		if names, err := s.opts.FS.List(s.path(folder)); len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false
 		}
@@ -128,7 +128,7 @@ func Empty(disk vfs.FS, dir string, history entry.History) error {
 	if _, err := MoveAside(disk, dir, history); err != nil {
 		return err
 	}
-	return dropAside(disk, dir, history)
+	return errors.Join(disk.RemoveAll(disk.PathJoin(dir, copiesDir)), dropAside(disk, dir, history))
 }
 
 // purgeAside takes removed data out of the damaged files. Until the replica has caught up, the ledger may still

@@ -57,7 +57,9 @@ type Purger struct {
 	// clean has the revision that each pack's file is known to be purged to.
 	clean sync.Map
 	// rewritten has a *rewrite for each pack whose slices the archive may not have synced, by the pack's sum.
+	// recalled is set once it has those of earlier runs too.
 	rewritten sync.Map
+	recalled  atomic.Bool
 	members   atomic.Pointer[expiredMembers]
 
 	// Only Purge's goroutine uses the plain fields below.
@@ -199,6 +201,12 @@ func (p *pass) finish(ctx context.Context, onDisk error) error {
 	}
 	p.interrupted = nil
 	err := p.purgeArchive(ctx)
+	if holdsUpOnlyItself(err) {
+		if failure := p.purgeCopies(ctx); failure != nil {
+			p.archiveVisited = false
+			err = failure
+		}
+	}
 	if !holdsUpOnlyItself(err) {
 		p.interrupted = p
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"slices"
-	"time"
 
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -54,46 +53,4 @@ func (j job) lookFor(ctx context.Context, info *pack.Info, purged []entry.Remova
 		}
 		return err
 	})
-}
-
-// A rewrite is the purge of a pack's slices for the removals after one revision and up to another. A power cut of the store can undo it until syncedAt.
-type rewrite struct {
-	info        pack.Info
-	after, upTo uint64
-	syncedAt    time.Time
-}
-
-func (j job) noteRewritten(info *pack.Info, after uint64) {
-	wait := pack.SyncsWithin(j.opts.Archive)
-	if wait == 0 {
-		return
-	}
-	if stored, known := j.rewritten.Load(info.Sum); known {
-		earlier, _ := stored.(*rewrite)
-		after = min(after, earlier.after)
-	}
-	j.rewritten.Store(info.Sum, &rewrite{info: *info, after: after, upTo: j.rev, syncedAt: time.Now().Add(wait)})
-}
-
-// RecheckRewrites looks once more at each pack whose slices this replica has purged, once the archive has had time to sync them.
-func (p *Purger) RecheckRewrites(ctx context.Context) error {
-	for sum, stored := range p.rewritten.Range {
-		r, _ := stored.(*rewrite)
-		if time.Now().Before(r.syncedAt) || r.upTo > max(p.Purged(), p.Partly().Rev) {
-			continue
-		}
-		err := p.onPack(ctx, &r.info, func(ctx context.Context, j job) error {
-			if j.expired(r.info) {
-				return nil
-			}
-			return j.lookFor(ctx, &r.info, j.removals.Between(r.after, r.upTo))
-		})
-		if holdsUpOnlyItself(err) {
-			p.rewritten.CompareAndDelete(sum, r)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -45,7 +45,7 @@ func (u *uploader) archiveAll() error {
 // runRechecks looks again at what the archive has had time to sync.
 func (u *uploader) runRechecks() {
 	u.chores.repeat(recheckChore, func() error {
-		ofRewrites := u.purger.RecheckRewrites(u.ctx)
+		ofRewrites := u.purger.RecheckRewrites(u.ctx, u.ledger.Space().Room)
 		u.scrubber.NoteLoss(ofRewrites)
 		return errors.Join(u.releaseAll(), ofRewrites)
 	})
