@@ -15,6 +15,22 @@ The replicas that a force or a restore gave up [could resume and serve](bugs/giv
 
 Reading is not enough, since verifiers can change sides. A coordinator that starts already left its mark with them before it served. One that runs through a force or a restore now does so too.
 
+## Two that start together
+
+Each side read the marks and then left its own, so two that started in the same second both read nothing. In the simulation both served in four runs of eight.
+Verifiers also wrote marks to disk only every 0.6 s, or 2.4 s while they rest, so a power cut of a quorum lost a history's first mark. And two coordinators of one side could each take the other's word, and leave no mark at all.
+
+| Option | Result |
+|---|---|
+| Call the roll twice more after leaving the mark | A verifier passes on only marks that have stopped changing, so a side that serves could hide. It does nothing for the power cut. Not built |
+| Have the verifier sync before it answers the roll call | A slow disk would delay its beats, and an answer by datagram would end the wait. Not built |
+| **A receipt of its own: the verifier syncs the mark, and sends all the marks that it then has** | Built, from cluster version 5. Whichever mark reaches an honest verifier second comes back with the first |
+
+A coordinator that runs through a force or a restore then checks in with the ledger before it lets a held reply go. One that has yet to leave its mark vouches for no other.
+If the marks cross, both sides stop, and the operator restores the one to keep.
+
+The tests are `TestOfTwoHistoriesThatStartTogetherAtMostOneServes`, `TestVerifiersThatLosePowerAtOnceForgetNoHistoryThatHasServed` and `TestACoordinatorVouchesForNoOtherUntilTheVerifiersHaveItsMark`.
+
 ## What a history may replace
 
 A history honoured every mark of an earlier one. So a restore that had never served replaced a ledger that had gone on after it.
@@ -31,16 +47,17 @@ The archive's fence keeps the old rule, since an operator rules on its objects w
 ## The cost
 
 A coordinator that starts with no other serving needs one more verifier than before. With five, two may not be down, but no check could be confirmed then either. With seven, three may not be.
-The first verdict after a force or a restore waits up to 100 ms and a round trip to the verifiers.
+The first verdict after a force or a restore waits up to 100 ms and a round trip to the verifiers, with a sync on each.
+A verifier that cannot write its marks no longer counts towards that quorum. `status` names it.
 
 ## What is left
 
 In each of these both sides can serve. None loses a verdict unasked: the new ledger stops when it is shown the old one's mark.
 
 - Most of the old replicas [never stopped running](bugs/running-replica-resumes-a-forced-history.md), or a coordinator runs `--without-witness`.
-- Verifiers write marks to disk every 0.6 s, or 2.4 s while they rest. A quorum of them can lose power in that time after a history's first verdict, and return on the other side.
-  `TestKnownVerifiersThatLosePowerAtOnceForgetANewHistory` shows it. The cure is a call that a verifier answers only after its sync, which is a change of protocol that we had no time for.
 - The two ledgers count different verifiers, by two or more. A ledger leaves out those that have never checked in, and an old backup lacks later ones. With one left out, three of the other four will do, which is safe unless the other side runs `--without-witness`. The adapted script does that, and broke in one run of seven, on a cluster that was seconds old. It breaks the same way if one verifier is kept from checking in.
-- Both sides start in the same second, and the verifiers reach both.
+  That case has no fix. The old side's disks and the three verifiers that it reaches are just those of a cluster with one verifier that was never installed and one that is dead, which must start. The other side has been told to ask nobody.
+- A coordinator of the old side kept running, and its replicas return in the same second as the new side starts. It reads the marks after its absence, but asks for no receipts, since every failover of over a second would wait for those.
+- The cluster version is 4.
 
 A restore on a clock that is ahead gives up, unasked, what the old ledger returns until that time has come.

@@ -27,7 +27,8 @@ func (c *Client) GuardHistories(ctx context.Context, tell func(context.Context))
 	go func() {
 		for sleep.For(ctx, tellEvery) == nil {
 			if seen := c.memory.latest().History(); c.histories.untold(seen) {
-				if tell(ctx); ctx.Err() == nil {
+				// The witnesses may have shown marks that the ledger lacks. It then refuses the check-in, and its replies must not leave.
+				if tell(ctx); ctx.Err() == nil && c.checkIn(ctx) == nil {
 					close(told.Swap(&toldHistory{seen, make(chan struct{})}).replaced)
 				}
 			}

@@ -3,10 +3,7 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -48,28 +45,5 @@ func TestKnownARollbackPassesIfOnlyNewVerifiersKnowBetter(t *testing.T) {
 		c.runOnly(earlier)
 		denied := c.denies(verdict)
 		knowntest.Fails(t, "rollback-before-a-first-check-in", func(t require.TestingT) { require.False(t, denied) })
-	})
-}
-
-// A disk that takes no write stands for one that has yet to, when the power goes.
-func TestKnownVerifiersThatLosePowerAtOnceForgetANewHistory(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		verifiers := []string{"v1", "v2", "v3", "v4"}
-		c, first := restoreBesideTheOthers(t)
-		var putBacks []func()
-		for _, name := range verifiers {
-			putBacks = append(putBacks, c.copyMachine(name))
-			marks := filepath.Join(c.Credentials(name), "ledger-marks")
-			require.NoError(t, errors.Join(os.Remove(marks), os.MkdirAll(filepath.Join(marks, "in-the-way"), 0o700)))
-		}
-		c.runOnly(restoredSide, verifiers...)
-		restoredServed := c.reads(first)
-		c.stopAll()
-		for _, putBack := range putBacks {
-			putBack()
-		}
-		c.runOnly(givenUpSide, verifiers...)
-		bothServed := restoredServed && c.reads(first)
-		knowntest.Fails(t, "given-up-replica-beside-an-old-disk", func(t require.TestingT) { require.False(t, bothServed) })
 	})
 }

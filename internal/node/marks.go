@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/codec"
-	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/notefile"
 	"regioncheck/internal/protocol/beat"
@@ -30,10 +29,33 @@ const (
 
 func (n *node) marksPath() string { return filepath.Join(n.Credentials, ledger.MarksFile) }
 
+// keptMarks are a verifier's notes, and the way to their writer.
+type keptMarks struct {
+	notes *beat.Notes
+	// syncs takes requests for a write at once, each with room for its outcome.
+	syncs chan chan error
+}
+
+// sync is beat.Config's SyncNotes.
+func (k keptMarks) sync(ctx context.Context) error {
+	outcome := make(chan error, 1)
+	select {
+	case k.syncs <- outcome:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // keepMarks gives a verifier the coordinators' marks that it had, and keeps them on disk until stop is called.
 // A disk that fails stops no measuring, but the verifier reports it when it checks in.
-func (n *node) keepMarks(ctx context.Context) (notes *beat.Notes, stop func()) {
-	notes = new(beat.Notes)
+func (n *node) keepMarks(ctx context.Context) (kept keptMarks, stop func()) {
+	notes := new(beat.Notes)
 	file := &notefile.Mending{Disk: vfs.Default, Path: n.marksPath(), Version: verifierMarksVersion, Log: n.Log}
 	_ = file.Open(func(r *codec.Reader) { // The first write tries again, and says why not.
 		notes.ReadMarks(r)
@@ -44,13 +66,23 @@ func (n *node) keepMarks(ctx context.Context) (notes *beat.Notes, stop func()) {
 	})
 	writes := new(markWrites)
 	n.keeper.unsaved = writes.checkIn
-	return notes, background(ctx, func(ctx context.Context) {
+	kept = keptMarks{notes, make(chan chan error)}
+	return kept, background(ctx, func(ctx context.Context) {
 		defer file.Close()
 		complain := rate.Sometimes{Interval: time.Minute}
 		for ended := false; !ended; {
-			ended = sleep.For(ctx, notes.Interval()) != nil
+			var outcome chan error
+			select {
+			case outcome = <-kept.syncs:
+			case <-time.After(notes.Interval()):
+			case <-ctx.Done():
+				ended = true
+			}
 			err := file.Write(ledger.AppendOwner(notes.AppendMarks(nil), n.id))
 			writes.note(err)
+			if outcome != nil {
+				outcome <- err
+			}
 			if err != nil {
 				complain.Do(func() { n.Log.Error(cannotKeepMarks, "error", err) })
 			}

@@ -3,8 +3,12 @@ package node_test
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,5 +117,73 @@ func TestAReplicaThatAForceGaveUpServesNobodyBesideAnOldDisk(t *testing.T) {
 		require.NoError(t, os.Remove(c.Credentials("v4")+"/ledger-marks")) // It lies.
 		c.runOnly(givenUpSide, "v2", "v3", "v4", "v5")
 		require.False(t, c.reads(later))
+	})
+}
+
+// A disk that takes no write stands for one that has yet to, when the power goes.
+func TestVerifiersThatLosePowerAtOnceForgetNoHistoryThatHasServed(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		verifiers := []string{"v1", "v2", "v3", "v4"}
+		c, first := restoreBesideTheOthers(t)
+		var putBacks []func()
+		for _, name := range verifiers {
+			putBacks = append(putBacks, c.copyMachine(name))
+			marks := filepath.Join(c.Credentials(name), "ledger-marks")
+			require.NoError(t, errors.Join(os.Remove(marks), os.MkdirAll(filepath.Join(marks, "in-the-way"), 0o700)))
+		}
+		c.runOnly(restoredSide, verifiers...)
+		restoredServed := c.reads(first)
+		c.stopAll()
+		for _, putBack := range putBacks {
+			putBack()
+		}
+		c.runOnly(givenUpSide, verifiers...)
+		require.False(t, restoredServed && c.reads(first))
+	})
+}
+
+// The sides cannot reach each other, and the verifiers reach both. Each reads their marks before the other has left its own.
+func TestOfTwoHistoriesThatStartTogetherAtMostOneServes(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		c, first := restoreBesideTheOthers(t)
+		side := map[netip.Addr]int{}
+		for i, names := range [][]string{givenUpSide, restoredSide} {
+			for _, name := range names {
+				side[c.ip(name)] = i + 1
+			}
+		}
+		simtest.Current().Shape(func(from, to netip.Addr) simtest.Link {
+			if side[from]+side[to] == 3 {
+				return simtest.Link{Loss: 1}
+			}
+			return simtest.Link{}
+		})
+		for _, name := range []string{"l1", "l2", "l3"} {
+			c.run(name)
+		}
+		time.Sleep(10 * time.Second)
+		c.run("c1")
+		c.run("c2")
+		time.Sleep(10 * time.Second) // Both now wait for their witnesses.
+		for _, name := range []string{"v1", "v2", "v3", "v4", "v5"} {
+			c.run(name)
+		}
+
+		var served [2]atomic.Bool
+		var reading sync.WaitGroup
+		for i := range served {
+			reader := c.clientOf(i + 1)
+			reading.Go(func() {
+				for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
+					ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+					if _, err := reader.Verdict(ctx, first.Challenge); err == nil {
+						served[i].Store(true)
+					}
+					cancel()
+				}
+			})
+		}
+		reading.Wait()
+		require.False(t, served[0].Load() && served[1].Load())
 	})
 }

@@ -79,7 +79,7 @@ func whileRunning(ctx context.Context, v *verifier.Verifier, serve func(context.
 
 // serveCell has v serve this node's cell until ctx ends. It makes one run with each report key.
 func (n *node) serveCell(ctx context.Context, v *verifier.Verifier, metrics prometheus.Registerer) error {
-	notes, stopKeeping := n.keepMarks(ctx)
+	marks, stopKeeping := n.keepMarks(ctx)
 	defer stopKeeping()
 	for ctx.Err() == nil {
 		secret := n.keeper.state.Load().Secrets[0]
@@ -90,7 +90,7 @@ func (n *node) serveCell(ctx context.Context, v *verifier.Verifier, metrics prom
 		n.part.Store(&part{ready: func() error { return nil }})
 		exchanges := cell.Metrics()
 		metrics.MustRegister(exchanges)
-		n.runWithKey(ctx, cell, secret, notes)
+		n.runWithKey(ctx, cell, secret, marks)
 		metrics.Unregister(exchanges)
 	}
 	return nil
@@ -108,7 +108,7 @@ func obeying(cell *verifier.Cell) func(context.Context, beat.Order) []byte {
 }
 
 // runWithKey leaves the cell when ctx ends, or when the report key is no longer needed.
-func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credentials.Secret, notes *beat.Notes) {
+func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credentials.Secret, marks keptMarks) {
 	status := func() beat.Status {
 		s := cell.Status()
 		s.Stopping = s.Stopping || ctx.Err() != nil
@@ -118,7 +118,7 @@ func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credenti
 		return background(ctx, func(ctx context.Context) {
 			beat.Send(ctx, beat.Config{
 				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Urgent: cell.Stalled(),
-				Void: cell.Void, Probe: obeying(cell), Notes: notes, Log: n.Log,
+				Void: cell.Void, Probe: obeying(cell), Notes: marks.notes, SyncNotes: marks.sync, Log: n.Log,
 			})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/coordinator/witness"
+	"regioncheck/internal/protocol/beat"
 )
 
 // Witness returns the evidence against rollbacks that the roster's streams carry.
@@ -51,6 +52,21 @@ func (f fleet) Silent(ctx context.Context, names []string) []string {
 		return silent
 	case <-ctx.Done():
 		return names
+	}
+}
+
+func (f fleet) AskForReceipts(names []string, serial uint64) {
+	for _, name := range names {
+		m := f.Member(name)
+		f.mu.Lock()
+		for _, s := range m.streams {
+			_, latest := f.book.Unsent(s.notes)
+			f.callOn(s, s.round)
+			if s.notes[beat.TopicMark] >= latest[beat.TopicMark] { // Otherwise its outbox was full.
+				s.post(beat.Sync{Serial: serial})
+			}
+		}
+		f.mu.Unlock()
 	}
 }
 

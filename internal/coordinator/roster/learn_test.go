@@ -195,6 +195,7 @@ func TestACoordinatorThatHearsNoWitnessWaits(t *testing.T) {
 		go func() {
 			defer close(learnt)
 			r.Learn(t.Context(), peers)
+			r.book.TellAtStart(t.Context(), peers) // Only then does it vouch for another.
 		}()
 		return addr, learnt
 	}

@@ -154,6 +154,10 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 			return fmt.Errorf("%w: a verifier sent too many notes", beat.ErrMalformed)
 		}
 		return r.book.Read(&s.carrier, msg.Note)
+	case beat.Receipt:
+		s.relayed = 0
+		r.book.HearReceipt(m.name, msg.Serial)
+		return nil
 	case beat.Result:
 		r.deliver(s, msg)
 		return nil

@@ -60,7 +60,7 @@ func (b *Book) ask(ctx context.Context, addr string) (hearing beat.Hearing, note
 }
 
 // Answer gives a coordinator that has not been listening this one's notes, and a hearing if there is one.
-// An empty note follows if this one may have missed verdicts itself.
+// An empty note follows if this one may have missed verdicts itself, or does not serve yet.
 // refresh brings the notes up to date, and reports whether this coordinator has begun to write any.
 func (b *Book) Answer(conn net.Conn, refresh func() (hearing *beat.Hearing, writing bool)) {
 	absent := b.cfg.Absent != nil && b.cfg.Absent()
@@ -68,6 +68,7 @@ func (b *Book) Answer(conn net.Conn, refresh func() (hearing *beat.Hearing, writ
 	if !writing {
 		return
 	}
+	absent = absent || b.hasYetToTell()
 	notes, _ := b.Unsent(Versions{})
 	answer := beat.RelaysOf(notes)
 	if hearing != nil {

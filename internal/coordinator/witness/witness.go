@@ -6,7 +6,7 @@
 //
 // The same keeps two histories from serving, when the replicas that a force or a restore gave up start again. A coordinator of
 // either leaves its mark with a quorum before it serves, and any two quorums share two verifiers, of which only one may lie.
-// So the second to start is shown the first one's mark, and its ledger lacks that.
+// So the second to reach the honest one is shown the first one's mark, and its ledger lacks that. tell.go has the order of those steps.
 package witness
 
 import (
@@ -59,6 +59,8 @@ type Fleet interface {
 	// Silent calls the verifiers on their streams, and returns those that did not answer. Whatever the others sent
 	// before their answers has been read.
 	Silent(ctx context.Context, verifiers []string) []string
+	// AskForReceipts sends the verifiers the latest notes, and then a beat.Sync. Their answers go to HearReceipt.
+	AskForReceipts(verifiers []string, serial uint64)
 	// Tell takes the body of a coordinator's note of findings. One that is first-hand is the latest, whatever its stamp.
 	Tell(writer string, stamp uint64, findings []byte, firstHand bool)
 }
@@ -82,6 +84,9 @@ type Book struct {
 	vouchings atomic.Int64
 	// quorumOf is how many verifiers there were, if a quorum of them was the witness.
 	quorumOf atomic.Int64
+	// toldAtStart is set when TellAtStart has returned.
+	toldAtStart atomic.Bool
+	receipts    receipts
 
 	opening sync.Mutex
 	opened  map[[32]byte]bool // digests of notes
@@ -92,7 +97,10 @@ type Book struct {
 
 // New returns a Book that has read nothing.
 func New(cfg Config, fleet Fleet) *Book {
-	return &Book{cfg: cfg, fleet: fleet, opened: map[[32]byte]bool{}}
+	return &Book{
+		cfg: cfg, fleet: fleet, opened: map[[32]byte]bool{},
+		receipts: receipts{news: make(chan struct{}, 1), latest: map[string]uint64{}},
+	}
 }
 
 // RequireWitness is for a cluster whose verifiers have served. Await then waits for a witness.
@@ -112,13 +120,21 @@ func (b *Book) Witnessed() bool {
 	census := b.fleet.Census()
 	all := census.Heard + census.Missing
 	if b.heardNotes.Load() && b.areEnough(census.Heard, all) {
-		if !b.oneWillDo() {
-			b.quorumOf.Store(int64(all))
-		}
+		b.noteQuorumOf(all)
 		b.heardVerifiers.Store(true)
 		return true
 	}
-	return b.noNotesAreKept(census)
+	if b.noNotesAreKept(census) {
+		b.noteQuorumOf(all)
+		return true
+	}
+	return false
+}
+
+func (b *Book) noteQuorumOf(all int) {
+	if !b.oneWillDo() {
+		b.quorumOf.Store(int64(all))
+	}
 }
 
 // quorum is the least number of verifiers of which any two sets share two, or all if there are fewer than three.

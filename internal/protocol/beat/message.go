@@ -63,7 +63,7 @@ func (s Status) Interval() time.Duration {
 // Starved is how Busy a verifier says that it is while other programs keep it from a core.
 const Starved = 0.9
 
-// Message is a Beat, a Result or a Relay from a verifier, or a Call, an Order or a Hearing from a
+// Message is a Beat, a Result, a Relay or a Receipt from a verifier, or a Call, an Order, a Sync or a Hearing from a
 // coordinator.
 type Message interface {
 	build(b *cryptobyte.Builder)
@@ -98,6 +98,15 @@ var SharedLosses = version.Since(version.V5, "a clock's losses binding every coo
 
 // Relay carries a coordinator's note to another. All come before a stream's first beat, and marks also later.
 type Relay struct{ Note []byte }
+
+// Sync asks a verifier for a Receipt for the notes of the calls before it. It needs Receipts.
+type Sync struct{ Serial uint64 }
+
+// Receipt says that those notes are on the verifier's disk. It follows a Relay of each mark that the verifier had by then.
+type Receipt struct{ Serial uint64 }
+
+// Receipts is the feature of those two.
+var Receipts = version.Since(version.V5, "verifiers' receipts for marks")
 
 // Order asks a verifier to act as a prover against a peer, with its own key.
 type Order struct {
@@ -144,6 +153,8 @@ const (
 	kindResult
 	kindRelay
 	kindHearing
+	kindSync
+	kindReceipt
 )
 
 // roundMarks are set in every call's round. A call without them is malformed.
@@ -285,6 +296,20 @@ func (m Relay) build(b *cryptobyte.Builder) {
 
 func (m *Relay) parse(s *cryptobyte.String) bool { return readField(s, &m.Note) }
 
+func (m Sync) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindSync)
+	b.AddUint64(m.Serial)
+}
+
+func (m *Sync) parse(s *cryptobyte.String) bool { return s.ReadUint64(&m.Serial) }
+
+func (m Receipt) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindReceipt)
+	b.AddUint64(m.Serial)
+}
+
+func (m *Receipt) parse(s *cryptobyte.String) bool { return s.ReadUint64(&m.Serial) }
+
 func addField(b *cryptobyte.Builder, field []byte) {
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
 }
@@ -371,6 +396,10 @@ func Read(r io.Reader) (Message, error) {
 		return parseWhole(s, (*Relay).parse)
 	case kindHearing:
 		return parseWhole(s, (*Hearing).parse)
+	case kindSync:
+		return parseWhole(s, (*Sync).parse)
+	case kindReceipt:
+		return parseWhole(s, (*Receipt).parse)
 	}
 	return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, kind)
 }

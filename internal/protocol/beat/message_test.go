@@ -25,6 +25,8 @@ var samples = []Message{
 	Call{Round: 9, Version: version.V5, MayRest: true, VoidUntil: time.Hour, Coordinators: []string{"a:1"}},
 	Call{Version: version.V1, Notes: [Topics][]byte{1: {7}}},
 	Relay{Note: []byte{7}},
+	Sync{Serial: 1},
+	Receipt{Serial: 1},
 	Hearing{For: time.Hour, Unheard: []string{"den-1", "den-2"}},
 	Call{Round: 9, Version: version.V1, Coordinators: []string{"a:1", "b:2"}},
 	Order{Challenge: wire.ChallengeID{4}, Peer: "den-1", UDP: "127.0.0.1:9", Pass: []byte{1, 2}, Expect: 1, Patience: 2},

@@ -75,6 +75,16 @@ func (n *Notes) relays() (relays []Message) {
 	return relays
 }
 
+// marks returns every coordinator's.
+func (n *Notes) marks() (relays []Message) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, l := range n.kept {
+		relays = append(relays, RelaysOf([Topics][]byte{TopicMark: l.notes[TopicMark]})...)
+	}
+	return relays
+}
+
 // AppendMarks appends the notes of TopicMark that changed last, in a form to be stored.
 func (n *Notes) AppendMarks(b []byte) []byte {
 	n.mu.Lock()

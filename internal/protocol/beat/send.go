@@ -47,6 +47,8 @@ type Config struct {
 	Probe func(context.Context, Order) []byte
 	// Notes, if set, outlast this call of Send.
 	Notes *Notes
+	// SyncNotes, if set, returns nil once their marks are on disk, as they were when it was called.
+	SyncNotes func(context.Context) error
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }
@@ -140,7 +142,9 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 	defer s.outlets.Delete(out)
 
 	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(2 + maxOrders)
+	g.SetLimit(3 + maxOrders)
+	syncs := make(chan Sync, 1)
+	g.Go(func() error { return s.giveReceipts(ctx, conn, syncs) })
 	g.Go(func() error {
 		<-ctx.Done()
 		return conn.Close()
@@ -158,7 +162,12 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {
 					err = Write(conn, Result{Challenge: m.Challenge})
 				}
-			case Beat, Result, Relay, Hearing:
+			case Sync:
+				select {
+				case syncs <- m:
+				default: // The disk is slow, and the coordinator asks again.
+				}
+			case Beat, Result, Relay, Receipt, Hearing:
 				err = fmt.Errorf("%w: a coordinator sent a %T", ErrMalformed, m)
 			}
 			if err != nil {
@@ -167,6 +176,23 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 		}
 	})
 	return g.Wait()
+}
+
+// giveReceipts waits for the disk apart from the stream's calls, so that a slow one delays no beat.
+func (s *sender) giveReceipts(ctx context.Context, conn net.Conn, syncs <-chan Sync) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case asked := <-syncs:
+			if s.SyncNotes != nil && s.SyncNotes(ctx) != nil {
+				continue // It could forget the mark, so it is no witness.
+			}
+			if err := Write(conn, append(s.Notes.marks(), Receipt(asked))...); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // answer obeys a call, and sends the relays after any beat.
