@@ -55,8 +55,10 @@ A verifier that cannot write its marks no longer counts towards that quorum. `st
 In each of these both sides can serve. None loses a verdict unasked: the new ledger stops when it is shown the old one's mark.
 
 - Most of the old replicas [never stopped running](bugs/running-replica-resumes-a-forced-history.md), or a coordinator runs `--without-witness`.
-- The two ledgers count different verifiers, by two or more. A ledger leaves out those that have never checked in, and an old backup lacks later ones. With one left out, three of the other four will do, which is safe unless the other side runs `--without-witness`. The adapted script does that, and broke in one run of seven, on a cluster that was seconds old. It breaks the same way if one verifier is kept from checking in.
-  That case has no fix. The old side's disks and the three verifiers that it reaches are just those of a cluster with one verifier that was never installed and one that is dead, which must start. The other side has been told to ask nobody.
+- The two ledgers count different verifiers, by two or more. A ledger leaves out those that have never checked in, and an old backup lacks later ones. With one left out, three of the other four will do, which is safe unless the other side runs `--without-witness`.
+  The adapted script does that, on a cluster that is seconds old. It broke in one run of seven, and in three of seven on a busy machine. The old side's log then lacked the start of one verifier that had been beating. In the runs that held it had all five, or too few to leave any out.
+  So the first check-in of a new cluster now records every verifier that beats. One that is added later is still left out for up to 3 s.
+  A verifier that the old side has never heard of running has no fix. That side's disks and the three verifiers that it reaches are just those of a cluster with one verifier that was never installed and one that is dead, which must start. The other side has been told to ask nobody.
 - A coordinator of the old side kept running, and its replicas return in the same second as the new side starts. It reads the marks after its absence, but asks for no receipts, since every failover of over a second would wait for those.
 - The cluster version is 4.
 

@@ -74,6 +74,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, OneWillDo: oneWillDo, Log: n.Log})
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
+	p.registry.Beats = verifiers.HasHeard
 	keepList := p.catalog.KeepList(client, store.NoteKeeper{FS: vfs.Default, Path: filepath.Join(n.Credentials, store.NoteFile), Replica: n.id.Name}, n.Log)
 	defer background(ctx, func(ctx context.Context) { n.keepCurrent(ctx, p) })()
 	peers, err := n.lookAround(ctx, p.roster)

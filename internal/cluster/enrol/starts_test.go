@@ -40,3 +40,21 @@ func queryOf(t *testing.T, report Report) url.Values {
 	require.NoError(t, err)
 	return query
 }
+
+func TestAVerifierThatBeatsIsNotTakenForNeverStartedWhenOthersCheckInFirst(t *testing.T) {
+	r := &Registry{Catalog: catalog.New(catalogtest.New()), Beats: func(name string) bool { return name != "v6" }}
+	names := []string{"v1", "v2", "v3", "v4", "v5", "v6"}
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		for _, name := range names {
+			Nodes.Put(tx, name, Node{Spec: api.NodeSpec{Name: name, Role: "verifier"}})
+		}
+		return nil
+	}))
+	for _, name := range names[:5] {
+		r.noteStart(t.Context(), name, Start{"first", "a"})
+		require.Equal(t, []string{"v6"}, NeverStarted(r.Catalog.Snapshot(), names))
+		require.False(t, LosesNotes(r.Catalog.Snapshot(), name))
+	}
+	r.noteStart(t.Context(), "v5", Start{"second", "a"})
+	require.True(t, LosesNotes(r.Catalog.Snapshot(), "v5"), "its own account was not recorded")
+}

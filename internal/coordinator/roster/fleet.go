@@ -34,6 +34,12 @@ func (f fleet) Census() (census witness.Census) {
 	return census
 }
 
+// HasHeard reports whether a verifier has sent this roster a beat.
+func (r *Roster) HasHeard(verifier string) bool {
+	m := r.known(verifier)
+	return m != nil && m.view.Load().issuer != nil
+}
+
 func (f fleet) Carriers(verifier string) (carriers []*witness.Carrier) {
 	m := f.Member(verifier)
 	f.mu.Lock()
