@@ -89,7 +89,8 @@ func (l *Link) Close() {
 	<-l.done
 }
 
-// dial makes a connection that lasts until ctx ends.
+// dial makes a connection that lasts until ctx ends. It waits for the replica to speak, since this end's handshake is over before
+// the replica has judged its certificate. A lane that was refused only after it had taken entries would end a session that works.
 func (l *Link) dial(ctx context.Context) (*Conn, error) {
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -99,7 +100,12 @@ func (l *Link) dial(ctx context.Context) (*Conn, error) {
 	}
 	context.AfterFunc(ctx, func() { _ = HangUp(raw) })
 	limitUnsent(raw, leastUnsent)
-	return NewConn(raw, patience, &l.id.Version), nil
+	conn := NewConn(raw, patience, &l.id.Version)
+	if _, err := conn.reader.Peek(1); err != nil {
+		_ = HangUp(raw)
+		return nil, err
+	}
+	return conn, nil
 }
 
 func (l *Link) connect(ctx context.Context) error {
