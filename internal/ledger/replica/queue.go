@@ -31,11 +31,23 @@ func (q *queue[T]) takeAll(ctx context.Context) (items []T) {
 		case <-ctx.Done():
 			return nil
 		}
-		q.mu.Lock()
-		items, q.items = q.items, nil
-		q.mu.Unlock()
+		items = q.take()
 	}
 	return items
+}
+
+// take does not wait.
+func (q *queue[T]) take() (items []T) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	items, q.items = q.items, nil
+	return items
+}
+
+func (q *queue[T]) empty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.items) == 0
 }
 
 // offer passes a value on, unless one is waiting already.
