@@ -75,9 +75,10 @@ func scanSlot(index *pebble.DB, slot uint64, use func(*pebble.Iterator) error) e
 }
 
 // recent answers from memory the commonest question: whether a new challenge has no verdict. It has some whole
-// slots near the ledger's time, with a hint for each digest of an id. Only the applier changes it.
+// slots near the ledger's time, with a hint for each digest of an id. Only the applier changes it, and so reads it with no lock.
+// It takes the lock once for each entry, since a reader that loses its core would hold it up.
 type recent struct {
-	sync.Mutex
+	sync.RWMutex
 	slots map[uint64]map[uint64]hint
 	now   uint64
 	ring  ring
@@ -109,9 +110,14 @@ func digestOf(id wire.ChallengeID) uint64 {
 	return be.Uint64(id[:]) ^ be.Uint64(id[8:]) ^ be.Uint64(id[16:])
 }
 
-func (r *recent) find(id wire.ChallengeID) (known recollection) {
-	r.Lock()
-	defer r.Unlock()
+func (r *recent) find(id wire.ChallengeID) recollection {
+	r.RLock()
+	defer r.RUnlock()
+	return r.findUnlocked(id)
+}
+
+// findUnlocked is for the applier.
+func (r *recent) findUnlocked(id wire.ChallengeID) (known recollection) {
 	slot := r.slots[slotOf(id)]
 	h := slot[digestOf(id)]
 	if h == 0 {
@@ -148,11 +154,14 @@ func (r *recent) load(index *pebble.DB, slot uint64) error {
 	return nil
 }
 
-// add must come after the id's slot is loaded, and before the id is in the index.
-func (r *recent) add(row *ringRow) {
+// add takes an entry's verdicts. It must come after their slots are loaded, and before they are in the index.
+func (r *recent) add(rows []ringRow) {
 	r.Lock()
 	defer r.Unlock()
-	r.slots[slotOf(row.id)][digestOf(row.id)] = newHint(row.index, r.ring.add(row))
+	for i := range rows {
+		row := &rows[i]
+		r.slots[slotOf(row.id)][digestOf(row.id)] = newHint(row.index, r.ring.add(row))
+	}
 }
 
 // moveTo forgets the slots that are far from a time, and loads the next one before a leader asks about it.

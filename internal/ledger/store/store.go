@@ -25,6 +25,7 @@ import (
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/protocol/wire"
 )
 
 // UnfinishedFile is in a data folder for as long as a restore is filling it.
@@ -178,7 +179,7 @@ func (s *Store) load() error {
 		return err
 	}
 	s.applied.Store(&applied)
-	s.applier.saver = saver{tenants: map[string]*tenantLog{}, groups: map[uint64]int{}}
+	s.applier.saver = saver{tenants: map[string]*tenantLog{}, groups: map[uint64]int{}, ids: map[wire.ChallengeID]struct{}{}}
 	s.recent.slots = map[uint64]map[uint64]hint{}
 	s.tail.first = applied.Index + 1
 
