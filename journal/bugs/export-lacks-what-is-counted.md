@@ -18,6 +18,9 @@ A first version took the longer interval from what a version remembers of its la
 To add the CONFIRMED would have shown it more of an earlier machine. The export now leaves that REJECTED out, which costs one search of the server's verdicts between it and the label.
 It does so only for a CONFIRMED that was surely in force: under the REJECTED's border, which did not change within a minute, and under the enrolment and commitment of its time. Any doubt keeps the REJECTED, so no export hides time outside.
 
+A first version knew the enrolment only by the stamp in a verdict's context, with or without the prefix that only an agent can ask with. A second reader (a model) had another machine confirmed by a plain check, under the server's name and with the bare stamp.
+The statement signed time outside, and the complete export was empty (`lab/repro/customers/another-machine-ends-a-rejection.sh`). The export now asks the fold's own rule whether a verdict is the server's, which compares the whole context and the key.
+
 **What is left.** A CONFIRMED under another border can end a REJECTED too, if its discs are judged again. The export then still has that REJECTED, which counts only if the first border is put back within its two intervals.
 
 **Tests.** `TestACustomerHasTheVerdictsThatStillCountWhenItGetsAServer`, `TestACustomerHasARejectionFromBeforeARemoval` and `TestACustomerHasNoRejectionThatAConfirmationHadEnded`.

@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/signed"
 )
 
@@ -414,6 +415,12 @@ func TestACustomerHasNoRejectionThatAConfirmationHadEnded(t *testing.T) {
 		"and a shorter interval": {func(r *rig) { confirm(r); r.fail(time.Minute) }, api.ServerChange{Labels: moved.Labels, IntervalSeconds: 5}, nil},
 		"and another rejection":  {func(r *rig) { confirm(r); r.check("a", casper) }, moved, []uint64{3}},
 		"a check with no proof":  {func(r *rig) { r.check("a", distant) }, moved, []uint64{1}},
+		"a confirmation of another machine, with the stamp as its context": {func(r *rig) {
+			stamp := serversOf(r.Catalog.Snapshot(), cobalt)["a"].Stamp
+			require.Equal(r.t, api.Confirmed, r.check("a", attempt{terms: func(terms *challenge.Terms) {
+				terms.Context, terms.SubjectKey = stamp, r.key("another").Public()
+			}}))
+		}, moved, []uint64{1}},
 		"a confirmation that an edit overtook": {func(r *rig) {
 			terms := r.asked("a")
 			r.change("a", api.ServerChange{Position: &api.Point{Lat: 40, Lon: -105}})

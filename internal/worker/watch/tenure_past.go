@@ -37,13 +37,20 @@ func (s *Service) pastOf(ctx context.Context, snapshot *catalog.Snapshot, tenant
 
 // formerTerms are those of a former version, which had the verdicts in a range of numbers.
 type formerTerms struct {
-	after, upTo uint64
-	intervalMs  int64
-	stamp, data string
+	after, upTo              uint64
+	intervalMs               int64
+	stamp, key, region, data string
 }
 
 func formerTermsOf(former *server) formerTerms {
-	return formerTerms{former.Began.Seq, former.Ended.Seq, former.Interval().Milliseconds(), former.Stamp, former.Data}
+	return formerTerms{former.Began.Seq, former.Ended.Seq, former.Interval().Milliseconds(), former.Stamp, former.Key, former.Region, former.Data}
+}
+
+// had reports whether a verdict of its name was its own, and in force but for its border. A host can ask for any other with that name.
+func (v formerTerms) had(seq uint64, rec *record.Record) bool {
+	then := server{Stamp: v.stamp}
+	then.Name, then.Key, then.Region, then.Data = rec.Challenge.Subject, v.key, v.region, v.data
+	return v.after < seq && seq <= v.upTo && then.owns(rec) && askedOf(&then, rec).Data == v.data
 }
 
 // formerVersions returns a function that reads a name's once. The index can lack a whole list of versions, so those are read once for all names.
@@ -128,18 +135,15 @@ func (s *Service) confirmationsAfter(ctx context.Context, snapshot *catalog.Snap
 		Tenant: tenant, Subject: rejected.subject, After: rejected.seq, ToMs: rejected.dateMs + state.Patience*api.MaxInterval.Milliseconds() + slackMs,
 	}
 	return found, s.read(ctx, query, func(saved ledger.Saved, rec *record.Record) (more bool, _ error) {
-		if saved.Seq > upTo || rec == nil || rec.Judgement.Outcome != api.Confirmed || isFollowUp(rec) || len(rec.Challenge.Policy.Waive) > 0 {
+		if saved.Seq > upTo || rec == nil || rec.Judgement.Outcome != api.Confirmed || isFollowUp(rec) {
 			return saved.Seq < upTo, nil
 		}
-		asked := askedOf(&server{Stamp: stampAsked(rec)}, rec)
-		enrolled := slices.ContainsFunc(versions, func(v formerTerms) bool {
-			return v.after < saved.Seq && saved.Seq <= v.upTo && v.stamp == asked.Enrolment && v.data == asked.Data
-		})
+		enrolled := slices.ContainsFunc(versions, func(v formerTerms) bool { return v.had(saved.Seq, rec) })
 		atMs := snapshot.Timeline().SteadyOf(tenant, saved.Seq, saved.TimeMs)
 		since := drawn.since(atMs)
 		stayed := len(since) == 1 || since[1].fromMs > atMs+slackMs
-		if enrolled && rec.Challenge.Region == rejected.region && since[0].Hash == asked.Border && stayed {
-			found.last[asked.Border] = saved.Seq
+		if enrolled && rec.Challenge.Region == rejected.region && since[0].Hash == rec.Challenge.RegionHash && stayed {
+			found.last[since[0].Hash] = saved.Seq
 		}
 		return saved.Seq < upTo, nil
 	})
