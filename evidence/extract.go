@@ -133,6 +133,8 @@ type Extracted struct {
 	Verdicts int    `json:"verdicts"`
 	// Complete says that the service has signed that an extract lacks nothing.
 	Complete bool `json:"complete,omitzero"`
+	// EndedEarly is the service's time, if the selection's To had not come yet. The extract ends then, and has no To.
+	EndedEarly time.Time `json:"ended_early,omitzero"`
 }
 
 // ExtractOptions say what to extract.
@@ -177,8 +179,10 @@ func each[T any](ctx context.Context, tenant string, pages iter.Seq2[[]api.Recor
 
 // Extract writes the selected verdicts and no others, each with the proof that it is in the tenant's
 // log, and all else that Verify needs. Unless challenges are named, it has the service sign that none is left out, if that can.
+// If To has not come yet, the extract ends now: see Extracted.EndedEarly.
 func Extract(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
 	options.Challenges = distinct(options.Challenges)
+	askedTo := options.To
 	checkpoint, found, err := options.begin(ctx, service)
 	if err != nil {
 		return Extracted{}, err
@@ -223,6 +227,9 @@ func Extract(ctx context.Context, service *client.Client, to io.Writer, options 
 	}
 	last.Manifest = found.manifest
 	done.Complete = last.Manifest != ""
+	if !options.To.Equal(askedTo) {
+		done.EndedEarly = time.UnixMilli(checkpoint.Head.ReadMs).UTC()
+	}
 	return done, writeLine(to, line{End: &last})
 }
 

@@ -36,19 +36,22 @@ type signedSearch struct {
 
 // begin returns an extract's checkpoint and its search. It takes a new checkpoint if an outage, or a step of the ledger's
 // clock, came between the two, since the extract would then look as if it had been ended early.
+//
+// It drops an end that has not come yet, since nobody can sign for that. The extract then has all verdicts so far, and says no more.
 func (o *ExtractOptions) begin(ctx context.Context, service *client.Client) (*api.Checkpoint, *signedSearch, error) {
 	if o.Checkpoint != nil {
 		search, err := beginSignedSearch(ctx, service, &o.Selection, o.Checkpoint.Head.Seq)
 		return o.Checkpoint, search, err
 	}
+	to := o.To
 	for range beginTries {
 		checkpoint, err := patiently(ctx, service.Checkpoint)
 		if err != nil {
 			return nil, nil, err
 		}
-		if now := time.UnixMilli(checkpoint.Head.ReadMs).UTC(); o.To.After(now) {
-			return nil, nil, fmt.Errorf("the period has not ended, so its extract would not verify: the service's time is %s. Give an earlier end, or none for all verdicts so far",
-				now.Format(time.RFC3339))
+		o.To = to
+		if len(o.Challenges) == 0 && to.After(time.UnixMilli(checkpoint.Head.ReadMs)) {
+			o.To = time.Time{}
 		}
 		search, err := beginSignedSearch(ctx, service, &o.Selection, checkpoint.Head.Seq)
 		if err != nil || search.manifest == "" {

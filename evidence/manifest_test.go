@@ -138,14 +138,28 @@ func TestAnExtractIsNotCompleteIfItsCheckpointIsFromBeforeItsPeriodEnds(t *testi
 	require.NoError(t, err)
 
 	var file bytes.Buffer
-	unended := evidence.ExtractOptions{Selection: evidence.Selection{Subject: "alice", To: read.Add(time.Second)}}
-	_, err = evidence.Extract(t.Context(), s.client(), &file, unended)
-	require.ErrorContains(t, err, "the period has not ended")
-	require.Zero(t, file.Len())
-	unended.Checkpoint = s.checkpoint()
+	unended := evidence.ExtractOptions{Selection: evidence.Selection{Subject: "alice", To: read.Add(time.Second)}, Checkpoint: s.checkpoint()}
 	_, err = evidence.Extract(t.Context(), s.client(), &file, unended)
 	require.NoError(t, err)
 	s.requireFlaw(file.Bytes(), complete, "before its period ends")
 	_, err = s.verify(file.Bytes(), evidence.VerifyOptions{AllowIncomplete: true})
 	require.NoError(t, err)
+}
+
+func TestAnExtractOfAPeriodThatHasNotEndedEndsNow(t *testing.T) {
+	s := newService(t)
+	s.bet("alice", "bob", "alice")
+	now := time.UnixMilli(s.head().TimeMs).UTC()
+	var file bytes.Buffer
+	unended := evidence.Selection{Subject: "alice", To: now.Add(time.Second)}
+	done, err := evidence.Extract(t.Context(), s.client(), &file, evidence.ExtractOptions{Selection: unended})
+	require.NoError(t, err)
+	require.Equal(t, 2, done.Verdicts)
+	require.Equal(t, now, done.EndedEarly)
+
+	summary, err := s.verify(file.Bytes(), evidence.VerifyOptions{})
+	require.NoError(t, err)
+	require.Zero(t, summary.Extract.To, "it claims no time that is still to come")
+	require.Equal(t, now, summary.Complete.At)
+	s.requireFlaw(file.Bytes(), evidence.VerifyOptions{Until: unended.To}, "complete only until")
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +48,10 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 	}
 	if done.Verdicts == 0 {
 		caveat = "Subjects, regions and contexts must match exactly, capitals included, and a date is in UTC."
+	}
+	if !done.EndedEarly.IsZero() {
+		selected.To = time.Time{}
+		caveat += fmt.Sprintf("\nThe period has not ended, so the extract ends at the service's time, %s.", timeCell(done.EndedEarly))
 	}
 	return a.print(cmd, done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s holds %d of %s's verdicts%s\n%s\n", path, done.Verdicts, done.Tenant, describeSelection(selected), caveat)
