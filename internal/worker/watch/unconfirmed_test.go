@@ -54,3 +54,14 @@ func TestALiarThatMakesItselfTheOnlyAnchorFlagsNobody(t *testing.T) {
 	})
 	assert.NotEqual(t, api.CauseSlowAnswers, cause)
 }
+
+// The server is on a slow line, which the liar leaves out of its round trip. So its report still fits the site.
+func TestALiarThatIsTheOnlyAnchorAndDisputesNothingFlagsNobody(t *testing.T) {
+	cause := causeAfter(t, func(*attempt) {}, func(i int, r *wire.Report) {
+		answering(31, time.Millisecond)(i, r)
+		if i != 1 {
+			r.RTT += 5 * time.Millisecond
+		}
+	})
+	assert.NotEqual(t, api.CauseSlowAnswers, cause)
+}

@@ -59,9 +59,9 @@ func (s *Server) scoreSlot(v *Verdict, x *Outages) {
 	if s.Confirmation.Border == v.Asked.Border { // Under another, a witness may be outside, or so near it that every honest answer is slow.
 		slow = answers.slowAt(s.witnesses())
 	}
-	// A host can keep every slot from being CONFIRMED, so that is not required. But one liar can make itself a lone anchor.
-	loneLiar := v.Outcome != api.Confirmed && answers.Anchors[1] == "" && v.Disputed
-	if len(slow) == 0 && !loneLiar {
+	// A host can keep every slot from being CONFIRMED, so that is not required. But then it takes two anchors: a liar
+	// can make itself one, by leaving a slow line out of its round trip, and nothing disputes that.
+	if len(slow) == 0 && (v.Outcome == api.Confirmed || answers.Anchors[1] != "") {
 		slow = answers.slowAt(answers.Anchors)
 	}
 	if len(slow) == 0 || x.touchSlot(slots, answers.MomentMs) {
