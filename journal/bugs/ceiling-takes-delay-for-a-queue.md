@@ -1,12 +1,12 @@
 # The window's ceiling takes a delay for a queue
 
-- **Found by** a tester (a model), in [a second reading](../saves-second-reading.md) of 2d7821e3. **Partly fixed** before 0.8.0's release. It loses nothing, and no answer is wrong.
+- **Found by** a tester (a model), in [a second reading](../saves-second-reading.md) of 2d7821e3. **Fixed** in 0.9.0, where [the leader says whether the wait is a queue](../slack.md). This page has 0.8.0's partial fix, of which the steady wait is deleted. It loses nothing, and no answer is wrong.
 - **Showed:** the round trip to the ledger kept crossing 400 ms over the shortest that a coordinator had seen. Saves then fell to a trickle for as long as that lasted, though no link was full.
   At 100 to 400 ms over, one stall could hold saves back for several seconds.
 - **Cause:** [the ceiling](../../internal/ledger/window/ceiling.go) knew the route only as that shortest round trip. Each crossing halved it again, from a rate that the last cut had lowered, and between crossings it rose by a sixteenth a round.
   It learnt a longer route only from four deep rounds in a row, and one round under 400 ms began that count again.
 - **Fix:** no ceiling is set unless the window was full. A wait that is steady for 2 s, while the window has room, becomes the route. And a cut from 32 KiB or more is in vain unless the wait falls by 100 ms.
-- **Tests:** `internal/ledger/ceiling_test.go`. `TestKnownARouteThatLeapsHoldsSavesBackForSomeRounds` is expected to fail.
+- **Tests:** `internal/ledger/ceiling_test.go`. They run admission beside the client, as a coordinator does.
 
 ## On real processes
 
@@ -49,7 +49,7 @@ The end at a sixteenth was built, and dropped: on real processes it missed 38,06
 The stall's figure depends on where in a round it falls: with no change, about a quarter of the plays lose a sixth as many. An election on a route of 120 ms lost 154 and 2,412 with no change, and up to 7,255 in other trials.
 The steady wait also did best in admission's simulation (`-run Draws -draws 12 -seed 1001`): refusals after a dip fell from 13,213 in a million to 9,633.
 
-## What is left
+## What was left in 0.8.0
 
 - A route that leaps by over 400 ms fills the window, and the ceiling then starves saves for about four rounds. That is the second row of the lab's table.
 - A coordinator with under 32 KiB open can still lower its ceiling again and again, if its window fills on a route that wanders. That follows from the code, and was not played.

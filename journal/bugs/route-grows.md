@@ -1,16 +1,19 @@
 # Asks are refused while TCP opens its window on a route that has grown
 
-**Open.** [The entry on the aim](../hopeful-aim.md#a-route-that-grows) has how it was found, and what cured most of it.
+**Partly fixed.** [The entry on the aim](../hopeful-aim.md#a-route-that-grows) has how it was found.
 
-**Cause,** traced in admission's simulation. The wait rises in steps, from 4 ms to 71, 138 and 205, and only a leap from a calm wait is excused. The coordinators' own banks excuse none.
-So the floor stays at 4 ms. If TCP then needs about two seconds to carry the load, those banks find a standing queue and refuse, while the leader sets no limit. The one real run with refusals also had no limit from the leader.
+**Cause.** Only a leap of up to 400 ms, in one step, was taken for a longer route. A save now crosses the route twice, so its wait rose to 220 ms and then to 440. The clients' windows took that for a full link and shrank, and the leader refused for their backlog.
+A route that leaps to 1.2 s had most asks refused for about 20 s, for the same reasons.
 
-**What might fix it.** With the excuse given to every bank, and for a rise in steps, the test refused nothing. The first alone changed nothing. What both would cost in a real fall was not measured.
+**Fix.** [The leader judges a leap by the round trips](../slack.md), in any number of steps and up to 1.5 s, and the windows take its word.
 
-**Test.** `TestKnownAsksAreRefusedWhileTCPOpensOnARouteThatHasGrown` is expected to fail.
+| `stress/route-grows`, 6,000 a second, on a crowded machine | Refused | The longest p90 |
+|---|---|---|
+| Before | 11,106 | 5 s |
+| A leap in one step only | 5,574, 24,254 and 38,019 | 2.7 to 5.1 s |
+| In any steps | 298 and 1,343 | 1.3 s |
 
-## A route of over a second
+**Still open.** The script allows no refusal. In the one run that was traced, a coordinator's oldest saves had waited 1.8 s while TCP opened, and its own limit refused as `backlog`.
+On a route that leaps to 1.2 s, the first checks wait for 2.3 s.
 
-[On real processes](ceiling-takes-delay-for-a-queue.md#on-real-processes) a route that leaps to 1.2 s has most asks refused for about 20 s. The simulation shows that on a link with no limit, and the cause was traced in neither.
-In the first 16 s it admits 19%, and a check waits for 9 s. Without the window's ceiling that is 44% and 5 s. A route of 0.3 s refuses nothing.
-`TestKnownARouteThatGrowsToOverASecondRefusesMostAsks` is expected to fail.
+**Test.** `TestNoAskIsRefusedWhileTCPOpensOnARouteThatHasGrown` and `TestARouteThatGrowsToOverASecondRefusesFewAsks`. `TestKnownARouteThatGrowsToOverASecondQueuesAtFirst` is expected to fail.

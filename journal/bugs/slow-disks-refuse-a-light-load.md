@@ -1,21 +1,23 @@
 # A light load was refused on slow disks
 
-**Found by** an independent tester (a model) of gray faults.
+**Found by** an independent tester (a model) of gray faults. **Fixed.**
 
-**Open again in 0.8.0,** and not traced. The same script refused 6.1, 10.5, 4.4 and 5.2% at 2fd0fb76 and 10.9% at 2c9bdd06, now as "the ledger is full", with a p99 of 3.2 to 7.7 s. One run at dd277e6d refused none.
-0.7.0 refused 0.5% and 70d00142 0.2%, with a p99 under 2 s, in one run each. So the cause probably lies between 70d00142 and 2fd0fb76. The test below does not show it.
+**How it showed.** With syncs of 300 ms at every replica, 0.8.0 refused about 7% of 60 checks a second. Since [commits are attested](../attested-commits.md) a save takes a sync more, and five runs refused 27 to 58%, with a p99 of up to 19 s.
 
-**Worse since [commits are attested](../attested-commits.md).** A save now takes a sync more. Four runs refused 27, 37, 58 and 52%. Having no ceiling while the leader sets no limit, which had cured it in a trial on 0.8.0, left 44, 40 and 56%, and was not kept.
-Probably the leader itself now takes the leap to over a second for a queue, as with [a route that grows](route-grows.md).
+**Cause.** The round trip leapt from 2 ms to about a second. The client's window took that for a full link, and its ceiling fell to two saves. The leader took the backlog for a fall in the capacity, and refused.
+It excused a leap only up to 400 ms, since a longer wait may be the backlog of a pause.
 
-The rest of this page is about the first fix.
+**Fix.** Claims carry the last round trip, which is short again right after a pause, and stays long on slow disks. So the leader takes a leap of up to 1.5 s for the floor. Windows take its word. [The design](../slack.md) has the numbers.
+Two runs of the script then refused 0%, with a p99 of 3.6 and 2.3 s.
 
-**How it showed.** With syncs of 300 ms at every replica, part of 60 checks a second was refused as `stalled`.
+**What failed.** Having no ceiling while the leader sets no limit had cured it in a trial on 0.8.0. Alone it left 40 to 56%, since the leader did set one.
 
-**Cause.** About every 10 s the ledger saved nothing for 1.2 s, or four syncs, which passed the 750 ms that a pause may last. Beginning a new file of the log is the likely reason. That was not traced.
+**Cost.** It needs cluster version 5. The first silence can still pass for a stall, which refuses asks for under half a second.
 
-**Fix.** While at most 150 saves have piled up, a pause may last three usual waits longer, and 1.5 s at most.
+**Test.** `TestSlowDisksAreNotLoad`, `TestASlowDiskIsToldFromAPauseByItsRoundTrips` and `TestTheLeaderHearsOfARoundTripThatLeaps`.
 
-**Cost.** A slow or far ledger that really stops admits a light load for up to 750 ms more.
+## An earlier cause
 
-**Test.** `TestALightLoadSitsOutTheUpkeepOfSlowDisks`.
+About every 10 s the ledger saved nothing for 1.2 s, or four syncs, which passed the 750 ms that a pause may last. Beginning a new file of the log is the likely reason.
+So while at most 150 saves have piled up, a pause may last three usual waits longer, and 1.5 s at most. A slow or far ledger that really stops admits a light load for up to 750 ms more.
+The test is `TestALightLoadSitsOutTheUpkeepOfSlowDisks`.

@@ -31,7 +31,7 @@ type slack struct {
 
 // allowed is the queue that a budget steers for.
 func (b *Bank) allowed() time.Duration {
-	if !b.Shared || b.Overflowing {
+	if !b.Shared {
 		return b.aim
 	}
 	return max(b.aim, mostSlack-b.slack.spent)
@@ -42,9 +42,9 @@ func (b *Bank) spendSlack(now, elapsed time.Duration) {
 	Smooth(&s.demand, demand, elapsed, foresight)
 	steep := demand+max(demand-s.demand, 0) > b.asks(steepFrom*b.best)
 	catchingUp := b.asks(b.service.mean(lumpySteps)) > rush*demand
-	fits := b.queue < b.Short && (!b.limited || demand <= b.budget)
+	fits := b.queue < b.Short && !b.limited
 	switch {
-	case b.limited && steep:
+	case b.limited && steep || b.Overflowing:
 		s.spent = mostSlack
 	case catchingUp || fits:
 		s.spent = max(s.spent-elapsed/earnSlowness, 0)

@@ -41,3 +41,12 @@ func TestAnOverloadThatLastsSpendsTheSlack(t *testing.T) {
 	claim.Backlog = 500 * ms // It is a queue for certain.
 	assert.Less(t, p.play(4*time.Second, claim, claim).Budget, claim.Served)
 }
+
+// A full link drops packets only now and then, since each cut empties its queue.
+func TestALinkThatHasJustOverflowedLeavesNoSlack(t *testing.T) {
+	p, claim := rushedAt(1.5)
+	p.Overflowing = true
+	p.play(p.Step, claim, claim)
+	p.Overflowing = false
+	assert.Less(t, p.play(2*p.Step, claim, claim).Budget, claim.Served)
+}

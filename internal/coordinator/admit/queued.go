@@ -136,5 +136,8 @@ func (q *queued) measure(now time.Duration, u use) {
 // Callers repeat what is late, so each short queue would otherwise look longer, and its load like a rush.
 func (q *queued) noteRepeats(r meter.Reading) {
 	share := float64(r.Dropped) / float64(r.Dropped+r.Served)
+	if r.Backlog > lateWait { // Saves are being given up. They are dropped too, but their callers bring them back.
+		share = 0
+	}
 	credit.Smooth(&q.repeats, min(share, mostRepeats), r.Span, repeatsOver)
 }

@@ -188,6 +188,8 @@ func TestRepeatsAreNoPartOfTheQueue(t *testing.T) {
 	a.play(2*time.Second, 1500, meter.Reading{Arrived: 100, Served: 75, Dropped: 25, Wait: 300 * ms})
 	assert.InEpsilon(t, 1500, a.claim.Arrived, 0.01)
 	assert.InEpsilon(t, 450, a.claim.Open, 0.01)
+	a.play(2*time.Second, 1500, meter.Reading{Arrived: 100, Served: 75, Dropped: 25, Wait: 300 * ms, Backlog: 2 * time.Second})
+	assert.InEpsilon(t, 600, a.claim.Open, 0.01, "saves that are given up come back")
 }
 
 func TestACoordinatorWhoseChecksAreInTimeHeedsTheLeader(t *testing.T) {
