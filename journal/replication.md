@@ -65,7 +65,7 @@ as BBR does for ten seconds. A new connection has no such memory.
 | 200 ms later | 615 and 1,832 in one run, and 2,152 and 3,403 in another, after waits of 6 to 8 s. The client's window and deadline were off. With them on, saves timed out |
 
 So a step of 200 ms is **not** held from its start: connecting and slow start take a dozen round trips of 400 ms. It once also moved the lead, since the followers' old measurements made them look near.
-A replica must now be near by its latest pings to be handed the lead. A link whose capacity is cut below its load looks like a longer route, and is spread to no purpose.
+A replica must now be near by its latest pings to be handed the lead. A link whose capacity is cut below its load looks like a longer route, and is spread to no purpose. [Lanes](lanes.md) have since replaced the rules for spreading.
 
 ## Twins
 

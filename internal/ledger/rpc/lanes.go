@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -18,24 +19,32 @@ type lanes struct {
 func (l *Link) openLanes(ctx context.Context, s *session) {
 	ctx, end := context.WithCancel(ctx)
 	fresh := &lanes{end: end}
-	for range laneCount {
-		go func() {
-			conn, err := l.dial(ctx)
-			if err != nil {
-				return // The others, or the old ones, go on.
-			}
-			conn.isLane = true
-			go conn.Drain(ctx)
-			l.join(s, fresh, conn)
-			f, err := conn.Read()
-			for ; err == nil; f, err = conn.Read() {
-				l.deliver(s, f) // no request has the number of an announcement
-			}
-			// What a broken lane had taken is lost. Ending the session tells those who wait for it.
-			if ctx.Err() == nil {
-				_ = HangUp(s.conn.conn)
-			}
-		}()
+	go func() {
+		defer end()
+		var running sync.WaitGroup
+		for range laneCount {
+			running.Go(func() { l.runLane(ctx, s, fresh) })
+		}
+		running.Wait()
+	}()
+}
+
+// runLane makes one lane, and reads its replies until ctx ends.
+func (l *Link) runLane(ctx context.Context, s *session, of *lanes) {
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return // The others, or the old ones, go on.
+	}
+	conn.isLane = true
+	go conn.Drain(ctx)
+	l.join(s, of, conn)
+	f, err := conn.Read()
+	for ; err == nil; f, err = conn.Read() {
+		l.deliver(s, f) // no request has the number of an announcement
+	}
+	// What a broken lane had taken is lost. Ending the session tells those who wait for it.
+	if ctx.Err() == nil {
+		_ = HangUp(s.conn.conn)
 	}
 }
 
