@@ -88,6 +88,7 @@ These had the chain, and ran on four cores of a busy machine. Both scripts fail 
 | Its p99, ms | 1,096; 439 | 605; 763 |
 
 When the route grows, a trace showed the links' backlogs empty after 0.7 s. Coordinators then sent only a part of the load for 7 s more, so that wait is not the links'.
+With two branches, vouchers and the new admission too, at 69311664, one run of each still failed: 12 slow seconds, and 2,537 asks refused with waits of up to 2.0 s.
 `thin-ledger` does not fit on four cores, and missed 98% either way. In that one pair, 96% of the checks with a challenge got a verdict before, and 81% with lanes. It needs a run on a machine that is large enough.
 
 ## What it costs
