@@ -44,6 +44,8 @@ What is left is the first silence of 1.2 s, which nothing tells from a stall.
 
 On eight machines an earlier form of this missed 0 in a million in `herd`, and 8,347 with 200 tenants, in one run each. The build before it missed 4,664 and 55,140, and other builds without it 0 to 38,858. So the hosts' noise is as large as the gain.
 In the second run the leader refused nothing. 26,828 checks were late, and 7,759 asks were refused as `backlog`.
+The whole `herd` then missed 949 in a million in one run, and no refusal named the ledger. It had the other changes to the ledger too.
+`zone-returns` missed none, and `stress/slow-rush` held, in one run each. `stress/five-rush` broke, as it can without this.
 
 ## What failed
 

@@ -67,3 +67,14 @@ The count of 23 in 24 is out of date: the tests of [stalling hosts](../jitter.md
 
 Most fail alike in both, and narrowly: up to 2.5% refused where none may be, a p99 of 320 to 550 ms for 300, or a wait of 2.2 s for 2. With the longer aim `TestALoadReturnsAsSoonAsItsConnectionsCarryIt` fails on both, at 98.4 and 98.6% for 99, and a budget after a stall serves 92.6% for 97 on one.
 **So a pass on the usual seed shows little.** `TestDraws` compares designs on as many new seeds as are wanted.
+
+## With the slack
+
+[That design](../slack.md) was not tuned on these seeds. They are all that there was time for. The last two played only the tests of queues.
+
+| Tests that fail | Seed 2001 | 2002 | 2003 |
+|---|---|---|---|
+| Before | 5 | 3 | 5 |
+| With it | 5, on an earlier form | 0 | 1 |
+
+**Still open.** On 2003 `TestARushCostsOnlyRefusals` fails in both. On 2001 four tests failed in both, and `TestALoadJustOverTheCapacityDoesNotQueueAgainAndAgain` only with the slack.
