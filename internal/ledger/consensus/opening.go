@@ -26,6 +26,9 @@ func (n *Node) MayProposeAtOnce(nowMs int64) bool {
 	return n.role == raft.StateLeader && n.inherited.ordinary && n.inherited.latestMs <= nowMs && !n.suspended(n.cfg.Name) && !n.MayHaveLost()
 }
 
+// Opening returns the index of a leader's first command, or of its first entry if it has proposed none.
+func (n *Node) Opening() uint64 { return min(n.ledFrom+1, n.last.Index) }
+
 // TakeInheritedSaves returns the payloads of those saves, once.
 func (n *Node) TakeInheritedSaves() (payloads [][]byte) {
 	payloads, n.inherited.saves = n.inherited.saves, nil

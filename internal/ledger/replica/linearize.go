@@ -42,12 +42,12 @@ func (e *engine) linearize() error {
 	return elsewhere(refusal)
 }
 
-// awaitOpening waits, if this leader has applied no command of its own, until its log as it is now is applied or its lead ends.
-// That takes one round trip, where linearize would take two. It proves nothing.
+// awaitOpening waits, if this leader has applied no command of its own, until its first entries are applied or its lead ends.
+// That takes one round trip, where linearize would take two. It proves nothing. Later saves are not waited for, since full disks may refuse them.
 func (e *engine) awaitOpening() {
 	done := make(chan error, 1)
 	e.post(func() {
-		if last := e.node.Last().Index; e.status.Leader && e.store.Mark().Term != e.status.Term && last > e.reads.applied {
+		if last := e.node.Opening(); e.status.Leader && e.store.Mark().Term != e.status.Term && last > e.reads.applied {
 			e.reads.opening = append(e.reads.opening, dueReads{last, []chan error{done}})
 		} else {
 			done <- nil
