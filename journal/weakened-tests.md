@@ -222,7 +222,7 @@ In each, two disks of three were bad at once, and the third never had the entry.
 
 | Check | Now | Why |
 |---|---|---|
-| `TestLosingTheLeadersDataCentreMissesNoCheck` | 300 ms is for the median of five plays, and each may take 500 | [An open bug](bugs/failover-pause-over-300-ms.md) failed it in one run of 25 |
+| `TestLosingTheLeadersDataCentreMissesNoCheck` | Restored: 300 ms for every run, as in 0.8.0 | For a time that limit was for the median of five plays, until [its bug](bugs/failover-pause-over-300-ms.md) was fixed |
 | `.ci/runbooks faults` | One replica's refused key must stop no revocation, but that replica need not have led | It can no longer be given the lead. The old checks run with every key refused |
 | `lab/promises`, and tests that restore an older backup | They give `--accept-loss`, so a false "the ledger went on" passes there. A unit test has that case | `restore` now names that loss |
 | The scripts of a replaced history and a paused lease | The old replicas may elect, and a challenge may be issued. Neither may give a verdict | The guards stand at the coordinator's start and at the save |

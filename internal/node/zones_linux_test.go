@@ -3,15 +3,12 @@ package node_test
 import (
 	"fmt"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
 )
@@ -87,59 +84,23 @@ func (s *sites) checkFor(span time.Duration) (pause time.Duration) {
 	return pause
 }
 
-// A seed does not fix the nodes' and the client's own draws, and about one pause in 25 is over 300 ms, which is an open bug.
-// So each seed is played five times. No check may be missed in any, and the limit on the pause is for their median.
 func TestLosingTheLeadersDataCentreMissesNoCheck(t *testing.T) {
 	t.Parallel()
-	// Each play has a process of its own, in which this function runs again. It leaves its pause in a file.
-	const variable, plays = "REGIONCHECK_TEST_PAUSES", 5
-	folder, inherited := os.LookupEnv(variable)
-	if !inherited {
-		folder = t.TempDir()
-		require.NoError(t, os.Setenv(variable, folder)) //nolint:usetesting // A parallel test may not use t.Setenv.
-		t.Cleanup(func() { _ = os.Unsetenv(variable) })
-	}
 	for seed := range max(*seeds/2, 1) {
-		file := func(play int) string { return filepath.Join(folder, fmt.Sprint(seed, "-", play)) }
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			for play := range plays {
-				simtest.Run(t, fmt.Sprint("play ", play), func(t *testing.T) {
-					pause := loseTheFirstZone(t, uint64(seed))
-					assert.LessOrEqual(t, pause, 500*time.Millisecond)
-					require.NoError(t, os.WriteFile(file(play), []byte(pause.String()), 0o600))
-				})
-			}
+		simtest.Run(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
+			simtest.Current().Seed(uint64(seed))
+			s := startSites(t, nearSites)
+			s.checkFor(time.Duration(100+seed*27) * time.Millisecond)
+			s.injure(func(from, to netip.Addr, link *simtest.Link) {
+				if s.inFirst(from) != s.inFirst(to) {
+					link.Loss = 1
+				}
+			})
+			assert.LessOrEqual(t, s.checkFor(2*time.Second), 300*time.Millisecond)
+			s.injure(nil)
+			assert.Less(t, s.checkFor(2*time.Second), 150*time.Millisecond, "its return")
 		})
-		if inherited {
-			continue
-		}
-		pauses := make([]time.Duration, plays)
-		for play := range pauses {
-			text, err := os.ReadFile(file(play))
-			require.NoError(t, err)
-			pauses[play], err = time.ParseDuration(string(text))
-			require.NoError(t, err)
-		}
-		slices.Sort(pauses)
-		assert.LessOrEqual(t, pauses[plays/2], 300*time.Millisecond, "seed %d: %v", seed, pauses)
 	}
-}
-
-// loseTheFirstZone returns the longest pause while it is cut off.
-func loseTheFirstZone(t *testing.T, seed uint64) time.Duration {
-	t.Helper()
-	simtest.Current().Seed(seed)
-	s := startSites(t, nearSites)
-	s.checkFor(time.Duration(100+seed*27) * time.Millisecond)
-	s.injure(func(from, to netip.Addr, link *simtest.Link) {
-		if s.inFirst(from) != s.inFirst(to) {
-			link.Loss = 1
-		}
-	})
-	pause := s.checkFor(2 * time.Second)
-	s.injure(nil)
-	assert.Less(t, s.checkFor(2*time.Second), 150*time.Millisecond, "its return")
-	return pause
 }
 
 func TestACoordinatorWithASlowLinkMissesNoCheck(t *testing.T) {
