@@ -78,3 +78,6 @@ The third then stopped reads while the followers' disks were full or hung, which
 If a follower is lost or cut off before it has answered that, and no majority can write, reads wait until one can.
 
 With three replicas no second trip is left. With five, what is left is the trip to the nearest follower. So a leader with no neighbour in its zone gains little.
+
+On eight machines at 100,000 saves a second, a good second's wait for the notes fell from 12 or 13 ms to 3 or 4. That is with two branches in place of the chain, where the leader's neighbour is asked directly.
+With a zone away it was 3 ms under a leader with a neighbour, and 20 ms as before under one without. The replicas' CPU was not measured apart.

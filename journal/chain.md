@@ -54,7 +54,7 @@ that only a leader can make. With a backup the leader therefore still sends abou
 
 ## The branches alone
 
-Once a hop could carry twice the load, the two were ranked again. The commit "Put the chain and two branches behind one switch" has both, with `onlyBranches` in `consensus/chain.go`.
+Once a hop could carry twice the load, the two were ranked again. The commit "Put the chain and two branches behind one switch" (56fb1d01) has both, with `onlyBranches` in `consensus/chain.go`.
 The driver played 100,000 saves a second on eight machines, through the loss and return of the leader's zone. The runs were in turn, and every verdict was read back.
 
 | Run | Missed in a million | Of those asked while the zone was away | Caught up, s | The leader's bytes a save | Most that a replica's host took |
@@ -77,6 +77,17 @@ The branches lost their checks in two places. These changes followed, and have n
 | A follower that saves needed fed a returning one at up to 288 MB a second. A majority took 150 to 200 ms, and 57,000 were refused | Catching up takes at most twice the load. It pauses for up to a second when saves turn late, where it used to keep the load and an eighth |
 
 A starved feeder used to keep its place until it was 1.5 s behind, and its follower with it. It now gives that up after 250 ms, which the runs above already had.
+
+Four later runs had the branches alone, with other changes to admission and the applier. A replica's host took 55 to 65%, more than in any run above. **They do not meet the mark of 100 in a million.**
+
+| Run | Missed in a million | Of those asked while the zone was away | Caught up, s | A follower was over 250 ms behind with no fault, s |
+|---|---|---|---|---|
+| Four tenants | 0 | 0 | 18.0 | 0 |
+| 200 tenants | 76,021 | 17,687 | 24.5 | 1.3 |
+| Four tenants | 41,847 | 145,416 | 18.7 | 1.0 |
+| 200 tenants | 6,933 | 7,869 | 24.1 | 0.7 |
+
+In the worst, the leader's own applier was 150 to 300 ms behind its followers for most of 17 s, and pausing the catching up did not end that. The pauses leave little of the 25 s to spare.
 
 **What it costs.** The leader sends two copies, so 1 Gbit/s carries about 74,000 saves a second. The sizing guide asks for 10. With each replica capped at 1 MB a second, in fake time, with 200 callers and one run each:
 
