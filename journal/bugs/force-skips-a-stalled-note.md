@@ -14,3 +14,5 @@ The fields are JSON, which 0.8.0 ignores. It costs nothing outside a force.
 It would differ only if the leader that is given up as gone for good leads again between the two steps, and a disk is rolled back within those seconds.
 
 **Test.** `TestAForceKeepsACommitThatOnlyAStalledReplicaHasNoted`. Its first version passed without the fix, since three survivors held the entry, which a force takes for a commit.
+
+The first version of this fix read the last confirmed entry even if that was not yet written, which stops a replica. A new seed of the simulation found it (`TestAForceReadsNoEntryThatIsNotWritten`). The reply now names only what is on disk, as every noted commit is.

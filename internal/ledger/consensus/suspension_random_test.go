@@ -284,3 +284,8 @@ func TestRandomLossesOfZones(t *testing.T) {
 		})
 	}
 }
+
+// In this seed a founder is forced while it knows its first entry to be committed, and has yet to write it.
+func TestAForceReadsNoEntryThatIsNotWritten(t *testing.T) {
+	require.NoError(t, operate(2000220, 1, 4, nothing, hastily).violation)
+}
