@@ -44,6 +44,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A coordinator that is short of CPU](coordinator.md)
 - [A coordinator serves checks in turns](coordinator-turns.md)
 - [Refusing the right requests](admission.md)
+- [Admission refuses only what would miss its second](slack.md)
 - [One limiter for cores, the ledger and verifiers](overload.md)
 - [Sharing requests and signature checks](batching.md)
 - [One stream from a client to a coordinator](stream.md)
@@ -71,7 +72,9 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Where the ledger's lead goes](placement.md)
 - [The ledger at 100,000 checks a second](ledger-at-100000.md)
 - [Streams: catching up outside the turn that commits](streams.md)
-- [The chain, and when it gives way to two branches](chain.md)
+- [The chain, and why two branches replaced it](chain.md)
+- [Lanes: a hop that carries more than one connection can](lanes.md)
+- [Why a duplicate stays out of the log, and what a save costs a replica](repeats.md)
 - [Why half-idle followers fell behind, and the brake that was not kept](lagging-followers.md)
 - [While no follower is to spare](no-spare.md)
 - [Shorter entries between replicas](squeeze.md)
@@ -228,6 +231,8 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [The herd](herd.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The ledger on eight machines](ledger-on-machines.md)
+- [Why commits slowed down beside idle replicas](slow-commits.md)
+- [The ledger's marks for 0.9.0](ledger-marks-0.9.0.md)
 - [Five small verifiers on separate machines](hot-five-on-machines.md)
 - [A second reading of the ledger's last changes before 0.6.0](review-release-ledger.md)
 - [Speed beside 0.5.1](performance-0.6.0.md)
