@@ -56,7 +56,7 @@ Links of 1 MB/s, and for 20 s 2,500 asks a second whose provers take 5 to 15 s. 
 
 **Rehearsals find too low a capacity.** In one trace, of an earlier run that served 1,580, three in a row found 1,390, 1,630 and 1,960. The guess was that dummies are as large as the other tenant's saves, but the last row shows that this explains little.
 Dummies may add only about 40 ms, so they may never make saves late enough for the leader to turn to the chain. [Giving them the whole window caused elections](../counted-queue.md#what-failed).
-The simulation has no chain and serves over 95%. Real replicas in fake time do show the miss, in `TestKnownARehearsalFindsTooLowACapacityOnThinLinks`.
+The simulation has no chain and serves over 95%. Real replicas in fake time showed the miss while there was a chain. Without one the grant is mostly what fits: 313 granted and 326 saved a second. That is because less fits, and not because more is granted. But in 3 runs of 30 the grant was still under 80% of that, and once 56%. The cause is not known. So the bug stays open, and its test is deleted, since it would fail by chance whichever it expected.
 On links of 1 MB/s, a first rehearsal grants about 320 a second, which is two copies of each, where real saves reach about 620. With one follower it grants what fits.
 
 A starved coordinator still overrates its cores until asks alone make it queue. `TestKnownSlowProversQueueOnAStarvedCoordinator` is expected to fail, with a wait of 7.5 s. [Mixed provers](provers-overtake.md) have their own entry.
