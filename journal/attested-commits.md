@@ -62,6 +62,8 @@ A force still asks for the coordinators, or for `--without-coordinator`, when it
 
 ## Vouchers
 
+**They were built and then deleted,** since they [stopped reads beside a full disk](bugs/vouchers-stop-reads.md). Commit 86260032 has them, in `consensus/voucher.go` and `vouched_reads.go`.
+
 The second round trip was 15 ms beside a majority's 21. It was spent on telling the far follower what it could have known: once the leader and its neighbour have written an entry, that follower's own write commits it.
 
 | Option | |
@@ -69,15 +71,15 @@ The second round trip was 15 ms beside a majority's 21. It was spent on telling 
 | The note rides on the sync of later entries | Built first, and slower. See above |
 | Followers acknowledge to each other too | It would also help a leader that is alone in its zone. Every follower would then count and forget acknowledgements as a leader does. Not built |
 | Only the nearest majority is asked for notes | It saves two small syncs of five, and no time. A follower's failure would then cost a tick. Not built |
-| **The leader names those who have the entry, to the follower that would complete the majority** | Built. The request for a note goes out earlier, so there are no more messages or syncs |
+| **The leader names those who have the entry, to the follower that would complete the majority** | Built, and deleted. The request for a note went out earlier, so there were no more messages or syncs |
 
-What a note means is as before: that the entry is committed. So the argument about forces is unchanged. What is new is who counts, and `consensus/voucher.go` has the argument for that.
+What a note means is as before: that the entry is committed. So the argument about forces is unchanged. What is new is who counts, and `voucher.go` had the argument for that.
 The first draft named no runs. On paper it then noted an entry that was never committed: the neighbour and the leader lose their disks while the voucher is on its way, and the rest elect without the entry.
-The second draft gave stale reads in 11 seeds of the simulation: a follower that had lost its leader applied an entry that the leader had yet to commit. A read now waits for all that its leader had vouched for.
-The third then stopped reads while the followers' disks were full or hung, which two tests showed. So a leader withdraws its vouchers once commits have stalled for 250 ms, and reads wait that long once.
-If a follower is lost or cut off before it has answered that, and no majority can write, reads wait until one can.
+The second draft gave stale reads in 11 seeds of the simulation: a follower that had lost its leader applied an entry that the leader had yet to commit. So a read waited for all that its leader had vouched for.
+The third then stopped reads while the followers' disks were full or hung, which two tests showed. So a leader withdrew its vouchers once commits had stalled for 250 ms.
+But if a follower was lost before it had answered that, and no majority could write, reads waited until one could.
 
-With three replicas no second trip is left. With five, what is left is the trip to the nearest follower. So a leader with no neighbour in its zone gains little.
+With three replicas no second trip was left. With five, what was left was the trip to the nearest follower. So a leader with no neighbour in its zone gained little.
 
 On eight machines at 100,000 saves a second, a good second's wait for the notes fell from 12 or 13 ms to 3 or 4. That is with two branches in place of the chain, where the leader's neighbour is asked directly.
 With a zone away it was 3 ms under a leader with a neighbour, and 20 ms as before under one without. The replicas' CPU was not measured apart.

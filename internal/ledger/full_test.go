@@ -246,3 +246,23 @@ func TestAStalledSaveHoldsUpNoRead(t *testing.T) {
 		require.Equal(t, saved.Seq, head.Seq)
 	})
 }
+
+// The last follower with room is lost while the leader waits for it, so it never says what it had written.
+func TestReadsGoOnBesideAFullDiskWhenTheOtherFollowerDies(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.Client()
+		_, followers := cluster.Roles()
+		setFree(1<<20, followers[0])
+		awaitProblem(cluster, followers[0], "the disk is full")
+		saved := save(t, c, proposal(c, "north", "ann"))
+		time.Sleep(100 * time.Millisecond) // for the full one's note
+		followers[1].Kill()
+		_, err := c.Save(within(t, 1500*time.Millisecond), proposal(c, "north", "bob"))
+		require.Error(t, err)
+		_, err = c.Changes(within(t, 20*time.Second), 0, 0)
+		require.NoError(t, err)
+		_, found, err := c.Find(within(t, 20*time.Second), saved.ID)
+		require.True(t, found, err)
+	})
+}

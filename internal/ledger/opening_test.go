@@ -17,9 +17,9 @@ import (
 // apart is the round trip between the replicas. Clients are beside each of them.
 const apart = 60 * time.Millisecond
 
-// A save that waits for a new leader takes one round trip to be committed, and the follower's note comes with it.
+// A save that waits for a new leader takes one round trip to be committed, and one for the note of that.
 // That holds although its coordinator has also told the leader that it is at work, and has not seen the last leader's last entry.
-func TestASaveThatWaitsForANewLeaderTakesOneRoundTrip(t *testing.T) {
+func TestASaveThatWaitsForANewLeaderTakesTwoRoundTrips(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		if simtest.Current() == nil {
 			t.Skip("it needs the network in memory")
@@ -55,6 +55,6 @@ func TestASaveThatWaitsForANewLeaderTakesOneRoundTrip(t *testing.T) {
 				ledAt = slices.MaxFunc([]time.Time{ledAt, at}, time.Time.Compare)
 			}
 		}
-		require.Less(t, savedAt.Sub(ledAt), apart*3/2)
+		require.Less(t, savedAt.Sub(ledAt), apart*5/2)
 	})
 }

@@ -30,4 +30,4 @@ An earlier batch of the restored test passed 200 times. One more of its runs end
 
 **What is left.** The slowest runs have a late election, a leader that is alone in its zone, and a mark to wait for. That is three round trips after the recount, and little is to spare.
 
-**Tests.** The test has its first form again, with 300 ms for every run. For a time it allowed that for the median of five. `TestASaveThatWaitsForANewLeaderTakesOneRoundTrip` and `consensus/opening_test.go` have the causes.
+**Tests.** The test has its first form again, with 300 ms for every run. For a time it allowed that for the median of five. `TestASaveThatWaitsForANewLeaderTakesTwoRoundTrips` and `consensus/opening_test.go` have the causes.

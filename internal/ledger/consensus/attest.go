@@ -20,8 +20,7 @@ import (
 // A change of members does not break the overlap. The majorities before and after one change overlap, and a replica that
 // knows of a committed change keeps all that came before it.
 //
-// The price is a second sync for each reply, which all the entries of that time share, and a second round trip to the
-// followers that voucher.go cannot spare it. The note is written
+// The price is a second round trip and sync for each reply, which all the entries of that time share. The note is written
 // beside the log's writes, and neither waits for the other.
 // journal/attested-commits.md has the other designs.
 
@@ -59,10 +58,7 @@ func covers(note, at entry.Position) bool { return note.Term == at.Term && note.
 // At a tick it asks again, in case a message was lost, and once the log is quiet it asks every voter.
 func (n *Node) attest(atTick bool) {
 	goal := n.progress.applied
-	if n.role != raft.StateLeader || n.cfg.Attesting == nil || !n.cfg.Attesting() {
-		return
-	}
-	if n.vouch(); goal.Term != n.state.Term {
+	if n.role != raft.StateLeader || goal.Term != n.state.Term || n.cfg.Attesting == nil || !n.cfg.Attesting() {
 		return
 	}
 	if n.alone(n.membership) { // It commits by writing, so its log is the proof.
@@ -113,14 +109,10 @@ func (n *Node) hearNote(p *peer, m Message) {
 	at := entry.Position{Term: m.raft.GetTerm(), Index: m.raft.GetCommit()}
 	switch {
 	case !n.inSession(p, m) || at.Term != n.state.Term:
-	case m.raft.GetReject():
-		n.hearWithdrawal(p, m, at)
 	case m.kind == kindNoted:
 		if !covers(p.noted, at) {
 			p.noted = at
 		}
-	case isVoucher(m):
-		n.keepVoucher(m)
 	case !n.holds(at):
 	case !covers(n.attestation.noted, at):
 		n.noteCommit(at)

@@ -273,6 +273,5 @@ func (n *Node) tickLeader() {
 		n.tickSuspension()
 		n.promote()
 	}
-	n.withdrawVouchers()
 	n.tickRoutes()
 }

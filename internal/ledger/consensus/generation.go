@@ -98,7 +98,6 @@ func (n *Node) requireGenerations() {
 func (n *Node) dropRun(p *peer) {
 	p.run, p.gave, p.got, p.unanswered, p.end = 0, 0, 0, nil, logEnd{}
 	p.noted, p.askedToNote = entry.Position{}, entry.Position{}
-	n.reads.orphaned, p.vouchedTo = later(n.reads.orphaned, p.vouchedTo), entry.Position{}
 	p.route.reported = 0
 	delete(n.recovery.answers, p.name)
 	delete(n.recovery.earlier, p.name)

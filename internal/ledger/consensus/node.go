@@ -185,8 +185,6 @@ type Node struct {
 	marks     clientMarks
 
 	attestation attestation
-	vouching    vouching
-	reads       heldReads
 
 	// Replication.
 	roundTripTicks int
@@ -327,7 +325,6 @@ func (n *Node) Read(context []byte) error {
 	if n.role != raft.StateLeader || len(n.membership.Voters()) == 1 && n.commit < n.ledFrom || n.suspended(n.cfg.Name) {
 		return ErrNotLeader
 	}
-	n.beginRead(context)
 	n.raft.ReadIndex(context)
 	n.drain()
 	return nil

@@ -50,8 +50,6 @@ type peer struct {
 	holds entry.Position
 	// noted is the last commit that this run of it has said is on its disk, and askedToNote the last that it was asked for.
 	noted, askedToNote entry.Position
-	// vouchedTo is the last entry for which this run of it may take a voucher, or has taken one.
-	vouchedTo entry.Position
 }
 
 func (n *Node) peer(name string) *peer {

@@ -126,7 +126,7 @@ func (n *Node) drain() {
 			}
 			n.state.Term, n.state.Vote, n.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
-		n.answerReads(ready.ReadStates)
+		n.out.Reads = append(n.out.Reads, ready.ReadStates...)
 		n.readMatches()
 		for _, m := range ready.Messages {
 			switch {
@@ -143,7 +143,6 @@ func (n *Node) drain() {
 	}
 	n.replicate()
 	n.attest(false)
-	n.takeVouchers()
 	if n.noteWhole(); n.progress.due || !n.known.Same(n.saved) {
 		n.push(Write{})
 	}
