@@ -72,5 +72,20 @@ func (n *Node) sharesSlowHop(p *peer) bool {
 // pauses reports whether a follower is to get nothing for now. One that is far behind cannot help late saves, and under a heavy
 // load even its share of the new entries may be what holds them up.
 func (n *Node) pauses(p *peer) bool {
-	return n.heavy() && n.load.late > 0 && n.load.late <= pauseTicks && p.route.match < n.ago(slowTicks).commit
+	return n.heavy() && n.load.late > 0 && n.load.late <= pauseTicks && p.route.match < n.ago(slowTicks).commit && n.gainsEnough(p)
+}
+
+// gainsEnough reports whether a follower has had the least pace of catching up since it began, but for one pause. Saves can be late
+// at every other moment for a reason of their own, such as slow disks. Pausing for each of those would never let it catch up.
+func (n *Node) gainsEnough(p *peer) bool {
+	began := p.route.began
+	committed := max(n.ago(pauseTicks).commit, began.commit) - began.commit
+	return p.route.match >= began.last+committed+committed/leastCatchUpPart
+}
+
+// noteBeginning moves the beginning of a follower's catching up to this tick, unless that is under way.
+func (n *Node) noteBeginning(p *peer) {
+	if r := &p.route; !n.lags(p) || n.ticks >= p.silentAt || r.began.last == 0 || r.match < r.began.last {
+		r.began = moment{r.match, n.commit}
+	}
 }

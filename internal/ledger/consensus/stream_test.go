@@ -141,6 +141,21 @@ func TestCatchingUpPausesWhenSavesTurnLateButNotForGood(t *testing.T) {
 	require.Equal(t, feeder, m[0].node.peer(m[3].name).route.sender.name)
 }
 
+// Disks that sync every 150 to 225 ms make saves late in half of the ticks or more, and never for long.
+func TestCatchingUpEndsThoughSavesAreLateAgainAndAgain(t *testing.T) {
+	for _, slowness := range []int{6, 9} {
+		s, m := busy(t)
+		s.crash(m[3])
+		s.load(m[0], 2*slowTicks)
+		for _, each := range m[:3] {
+			each.slowness = slowness
+		}
+		s.start(m[3])
+		s.load(m[0], leastCatchUpPart*(2*slowTicks+pauseTicks))
+		require.False(t, m[0].node.lags(m[0].node.peer(m[3].name)), slowness)
+	}
+}
+
 func TestCatchingUpDoesNotYieldToSavesThatWaitElsewhere(t *testing.T) {
 	for starved := 1; starved <= 2; starved++ {
 		s, m := returning(t)
