@@ -7,4 +7,4 @@
 - **Way out:** in all five seeds, each of these restored service with every returned verdict: another force, an empty folder for the replica with the later history, or empty folders for those that it names.
 - **Why it is not fixed:** the replica often remembers the earlier force's view, which seems to show that its own force came later. But the view is kept with the credentials, so an old disk under newer credentials looks the same.
   The log would have to record which history each force replaced.
-- **Test:** none shows it now. The one scripted case, with three replicas, resumes since the changes to how commits are noted, and is `TestAForceThatLeavesOutTheLastForcesLeaderDoesNotStopALedgerOfThree`. Which change did that was not traced, and nothing shows that the other cases are gone, so the bug stays open. It was found at ba3b9965, with seeds 20027 and 27403 of `TestRandomForcesLose.*/5`, and 22668, 26508 and 28789 for three replicas.
+- **Test:** `TestKnownAForceThatLeavesOutTheLastForcesLeaderCanStopTheLedger`. It was found at ba3b9965, with seeds 20027 and 27403 of `TestRandomForcesLose.*/5`, and 22668, 26508 and 28789 for three replicas.
