@@ -219,6 +219,8 @@ func TestAPackedChallengeGetsNoSecondVerdict(t *testing.T) {
 		require.NoError(t, shrink(t.Context(), f.Store))
 		require.NotEmpty(t, f.Snapshot().Packs)
 		require.Equal(t, entry.Result{Saved: entry.Saved{ID: first.ID}}, f.commit(saves(1001, first)).Results[0])
+		f.emptyRing() // which has answered so far, and hides whether the index can
+		require.Equal(t, entry.Result{Saved: entry.Saved{ID: first.ID}}, f.commit(saves(1001, first)).Results[0])
 		require.NoError(t, errors.Join(f.Close(), disk.RemoveAll("/index")))
 		f.Store = mustOpenSmall(t, disk, nil)
 	}
