@@ -57,6 +57,8 @@ type call struct {
 	throttled lane
 	// page is what the reply holds, if its reader goes on from wherever it ends.
 	page entry.Page
+	// attested says that the handler has waited for all that the reply shows to be attested.
+	attested bool
 	// marks has the ledger's, once the request has been carried out.
 	marks []entry.Mark
 }

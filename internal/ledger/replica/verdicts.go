@@ -49,7 +49,10 @@ func (e *engine) find(c *call, request []byte) ([]byte, error) {
 			saved, found, err = e.lookUp(e.readsFor(c, "").Find, wire.ChallengeID(request))
 		}
 	} else if err == nil && found && !owed {
-		err = c.holdPage(foundLane)
+		// A place that was held during this wait would be idle, and on a full link the wait is long.
+		if err, c.attested = e.awaitAttested(e.store.Mark(), nil), true; err == nil {
+			err = c.holdPage(foundLane)
+		}
 	}
 	var page entry.Page
 	if found {
