@@ -8,4 +8,7 @@
 
 **Fix, cost and what failed** are in [that entry](../slack.md).
 
+**Still open.** Of the first twenty draws, two with stalls have 164 and 1,256 of about 55,000 asks refused, and two with a dip in the leap 96 and 1,412. With no admission, those of 164 and 96 have no late check.
+No cure was tried beyond those in that entry. `TestKnownAHerdThatMeetsStallsOrADipIsRefusedInPart` is expected to fail.
+
 **Test.** `TestAHerdIsNotRefusedWhileItsBacklogDrainsInTime`, `TestRepeatsAreNoPartOfTheQueue`, `TestACoordinatorWhoseChecksAreInTimeHeedsTheLeader` and `TestASlowCoordinatorDoesNotBlameTheLedger`.

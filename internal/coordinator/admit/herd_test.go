@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-const herdPeak, herdSeconds = 5000, 14
+const herdPeak, herdSeconds, herdDraws = 5000, 14, 20
 
 // hiccups has a host stall a machine for 100 to 300 ms, about once in the given time.
 func hiccups(random *rand.Rand, every time.Duration) (stalls []span) {
@@ -63,20 +63,29 @@ func herd(trouble string, seed uint64) *sim {
 }
 
 // A failover takes 300 to 600 ms, and moves a third of the load and its open checks to the other coordinators.
+// The draws are not chosen. Stalls and dips still cost refusals in about one of ten, which is an open bug.
 func TestAHerdIsNotRefusedWhileItsBacklogDrainsInTime(t *testing.T) {
-	for trouble, seeds := range map[string][]uint64{
-		"a failover": {5, 9, 13}, "a failover in the leap": {11, 13, 15}, "stalls": {0, 1, 2}, "a dip in the leap": {0, 1, 18},
+	for trouble, most := range map[string]struct{ refusingDraws, lateDraws int }{
+		"a failover": {}, "a failover in the leap": {}, "stalls": {2, 1}, "a dip in the leap": {2, 0},
 	} {
-		for _, seed := range seeds {
-			t.Run(fmt.Sprint(trouble, ", ", seed), func(t *testing.T) {
-				t.Parallel()
+		t.Run(trouble, func(t *testing.T) {
+			t.Parallel()
+			var refusing, late []uint64
+			for seed := range uint64(herdDraws) {
 				s := herd(trouble, seed)
 				s.run()
 				f := s.flows[0]
-				assert.Empty(t, f.refused)
-				assert.Less(t, float64(f.late), sum(f.asked, 0, herdSeconds)/1000)
-			})
-		}
+				if len(f.refused) > 0 {
+					refusing = append(refusing, seed)
+				}
+				if float64(f.late) >= sum(f.asked, 0, herdSeconds)/1000 {
+					late = append(late, seed)
+				}
+				assert.Greater(t, f.admittedShare(0, herdSeconds), 0.97, "seed %d", seed)
+			}
+			assert.LessOrEqual(t, len(refusing), most.refusingDraws, "these seeds have refusals: %v", refusing)
+			assert.LessOrEqual(t, len(late), most.lateDraws, "these seeds have over one late check in a thousand: %v", late)
+		})
 	}
 }
 

@@ -60,3 +60,31 @@ func TestKnownARouteThatGrowsToOverASecondQueuesAtFirst(t *testing.T) {
 	require.Less(t, large.longest(), 3*time.Second)
 	waitsTooLong(t, "route-grows", large.longest())
 }
+
+// With no admission, the ledger would work off the backlog of these draws with no check late.
+func TestKnownAHerdThatMeetsStallsOrADipIsRefusedInPart(t *testing.T) {
+	refused := 0.0
+	for _, trouble := range []string{"stalls", "a dip in the leap"} {
+		for seed := range uint64(herdDraws) {
+			s, heedless := herd(trouble, seed), herd(trouble, seed)
+			if s.run(); len(s.flows[0].refused) == 0 {
+				continue
+			}
+			heedless.heedless = true
+			if heedless.run(); heedless.flows[0].late == 0 {
+				refused += sum(s.flows[0].asked, 0, herdSeconds) - sum(s.flows[0].admitted, 0, herdSeconds)
+			}
+		}
+	}
+	knowntest.Fails(t, "short-waits-refused", func(t require.TestingT) { require.Zero(t, refused) })
+}
+
+// The leader's host stalls as the link narrows. That silence is taken for a longer route.
+func TestKnownAFallThatBeginsWithASilenceQueuesTooLong(t *testing.T) {
+	waitsTooLong(t, "fall-after-a-silence", fallAfter(700*ms, 400))
+}
+
+func TestKnownAsksAreRefusedWhileTCPOpensOnARouteThatHasGrown(t *testing.T) {
+	refusing := refusingWhile(t, time.Second)
+	knowntest.Fails(t, "route-grows", func(t require.TestingT) { require.Empty(t, refusing) })
+}
