@@ -231,3 +231,18 @@ In each, two disks of three were bad at once, and the third never had the entry.
 | The guard for a leader that commits slowly | It has no planted bug | [A later rule](bugs/slow-disks-pass-for-hung.md#a-new-leader-that-never-commits) covers its test |
 | `TestABatchTakesTheTimeOfOneSync` | Version 4 takes two syncs, as before. Version 5 may take three or four | Three was the first guess. A note can wait for the one before it, which failed 5 runs of 200 |
 | `TestAParkedSaveIsInTheBacklogUntilItsClientCloses` | Its set-up has 0.7 s of backlog, where it had 0.5 | The save was sent before it could be parked, in 21 runs of 1,500. It now passes all 1,500 |
+
+### Admission's slack
+
+A second reader (a model) judged the tests that [the slack](slack.md) changed.
+
+| Check | Now | Verdict |
+|---|---|---|
+| The known test of TCP's opening | It had become an ordinary test, on the seeds 0 and 4 | **The bug was not gone:** five of the first twelve seeds refuse. The known test is restored, and the ordinary one plays all twelve |
+| `TestAHerdIsNotRefusedWhileItsBacklogDrainsInTime` | The first twenty seeds, where it had three chosen ones of each trouble | No failover may refuse an ask. **Two draws of stalls and two of dips may refuse up to 3%,** and one of stalls may be late. A known test has those |
+| `TestOnlyALeapThatLastsIsALongerRoute` | Waits of 50 and then 202 ms are a route, and were a queue | **Looser, by design.** A queue that grows in four steps is still limited. The excuse [now has a bound](bugs/fall-after-a-silence.md) |
+| `internal/ledger/ceiling_test.go` | Admission runs beside the client, and its refusals count too | Stricter in what it counts. **It covers less of the ceiling,** which is off while the leader sets no limit. Only tests of the window play a ceiling under a limit |
+| Planted bugs of a rush's threshold, a budget's climb, slow provers' pace and a wandering route | Tests of the bank or the window catch them | **Looser as evidence.** The tests of whole clusters keep their limits, but no longer depend on these rules |
+| The planted bug of a route that is never learnt | Deleted with that code | The leader's floor replaces it, and has planted bugs of its own |
+| The known tests of a route that leaps to 450 ms, and to 1.2 s | Ordinary, but for the first waits on the second | As strict |
+| `TestADelayDoesNotLowerTheBudget…`, `TestAFloodsFirstWait…`, and the causes in `queued_test.go` | The slack is spent first, the bank's own floor is checked too, and `backlog` is expected for `cores` | As strict |
