@@ -18,14 +18,16 @@ func TestOnlyALeapThatLastsIsALongerRoute(t *testing.T) {
 		"a pause":              {[]time.Duration{202 * ms, 50 * ms}, true},
 		"a queue":              {[]time.Duration{50 * ms, 110 * ms, 170 * ms, 230 * ms}, true},
 	} {
-		p := carrying(1000)
-		p.Shared = true
-		for _, wait := range c.first {
-			p.play(2*p.Step, claimOf(1000, 1000, 500, wait), claimOf(1000, 1000, 500, wait))
+		for _, later := range []time.Duration{1400 * ms, 1600 * ms} { // The first is never a queue that would end the excuse by itself.
+			p := carrying(1000)
+			p.Shared = true
+			for _, wait := range c.first {
+				p.play(2*p.Step, claimOf(1000, 1000, 500, wait), claimOf(1000, 1000, 500, wait))
+			}
+			slow := behind(claimOf(1000, 1000, 500, later), 1600*ms)
+			assert.Equal(t, c.limited, p.play(2*time.Second, slow, slow).Budget > 0, name)
+			assert.Positive(t, p.play(time.Second, slow, slow).Budget, name)
 		}
-		slow := behind(claimOf(1000, 1000, 500, 1600*ms), 1600*ms)
-		assert.Equal(t, c.limited, p.play(2*time.Second, slow, slow).Budget > 0, name)
-		assert.Positive(t, p.play(time.Second, slow, slow).Budget, name)
 	}
 }
 
