@@ -15,6 +15,8 @@ const (
 	maxPages = 4
 	// maxLookups is the same for look-ups in packs, which mostly wait for the archive. While they do, extraLookups more may begin.
 	maxLookups, extraLookups = 16, 48
+	// maxFound is the same for look-ups that wait only for the link. A caller who leaves while its reply is paced wastes that share.
+	maxFound = 2
 	// pageWait keeps reads from piling up to maxRequests behind a few that wait for the archive.
 	pageWait = 9 * time.Second
 	// A lane is served in order while its waits are under these. A page's reader gives up after 10 s, and a look-up's after 1.5.
@@ -39,7 +41,7 @@ func (l lane) newPlaces() *places {
 	case lookupLane:
 		return &places{free: maxLookups, extra: extraLookups, tooLong: lookupsInOrder}
 	case foundLane:
-		return &places{free: maxPages, tooLong: lookupsInOrder}
+		return &places{free: maxFound, tooLong: lookupsInOrder}
 	}
 	return &places{free: maxPages, tooLong: pagesInOrder}
 }
@@ -66,12 +68,15 @@ type call struct {
 var errNoPage = errors.New("the ledger is busy with other reads, which may be waiting for the archive")
 
 // holdPage waits for room for a large reply. It is given back by dropPage, or once the reply is sent.
-func (c *call) holdPage(in lane) error {
+func (c *call) holdPage(in lane) error { return c.holdPageSince(in, time.Now()) }
+
+// holdPageSince counts the caller's wait from an earlier time.
+func (c *call) holdPageSince(in lane, since time.Time) error {
 	known, _ := c.lanes.LoadOrStore(in, in.newPlaces())
 	pages, _ := known.(*places)
 	ctx, cancel := context.WithTimeout(c.ctx, pageWait)
 	defer cancel()
-	if !pages.take(ctx) {
+	if !pages.take(ctx, since) {
 		return errNoPage
 	}
 	c.held = pages

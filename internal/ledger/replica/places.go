@@ -28,11 +28,15 @@ type waiter struct {
 	placed chan struct{}
 }
 
-// take reports whether it got a place before the context ended.
-func (p *places) take(ctx context.Context) bool {
-	w := &waiter{since: time.Now(), placed: make(chan struct{})}
+// take reports whether it got a place before the context ended. The caller stands in line by when it began to wait.
+func (p *places) take(ctx context.Context, since time.Time) bool {
+	w := &waiter{since: since, placed: make(chan struct{})}
 	p.mu.Lock()
-	p.waiting = append(p.waiting, w)
+	at := len(p.waiting)
+	for at > 0 && p.waiting[at-1].since.After(since) {
+		at--
+	}
+	p.waiting = slices.Insert(p.waiting, at, w)
 	p.giveOut()
 	p.mu.Unlock()
 	select {

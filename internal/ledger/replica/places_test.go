@@ -15,7 +15,7 @@ func TestExtraPlacesAreKeptBackWhileTheCoresAreCrowded(t *testing.T) {
 		takeAll := func() (taken int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			for p.take(ctx) {
+			for p.take(ctx, time.Now()) {
 				taken++
 			}
 			return taken

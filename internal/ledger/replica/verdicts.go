@@ -40,6 +40,7 @@ func (e *engine) find(c *call, request []byte) ([]byte, error) {
 	if len(request) != size && !owed {
 		return nil, entry.ErrInvalid
 	}
+	came := time.Now()
 	if err := e.linearize(); err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (e *engine) find(c *call, request []byte) ([]byte, error) {
 	} else if err == nil && found && !owed {
 		// A place that was held during this wait would be idle, and on a full link the wait is long.
 		if err, c.attested = e.awaitAttested(e.store.Mark(), nil), true; err == nil {
-			err = c.holdPage(foundLane)
+			err = c.holdPageSince(foundLane, came)
 		}
 	}
 	var page entry.Page
