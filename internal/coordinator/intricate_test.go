@@ -33,6 +33,7 @@ func TestChecksInAnIntricateRegionHoldNoCoreAndAreChargedToTheirTenant(t *testin
 
 		submission := r.measure()
 		require.NotEmpty(t, r.submit(submission).Token)
+		synctest.Wait() // The queue counts a batch only after it has run.
 		require.EqualValues(t, opening, r.queue.Reading().Served, "the queue only read the submission")
 
 		r.turns.Charge(northline, time.Hour)
