@@ -11,7 +11,8 @@ The election begins 145 to 171 ms after the cut. Six round trips of 19 ms follow
 | The same, with a trace | 75 | 267 | 278 | 365 | 6 |
 | With 1 and 2 below, and [vouchers](../attested-commits.md#vouchers) | 75 | 223 | 268 | 308 | 2 |
 | With 3 and 4 too | 75 | 223 | 241 | 288 | 0 |
-| The restored test, on the final code | 462 | 222 | 241 | 288 | 0 |
+| The restored test, with vouchers | 462 | 222 | 241 | 288 | 0 |
+| Once [vouchers were deleted](vouchers-stop-reads.md) | 120 | 247 | 258 | 278 | 0 |
 
 An earlier batch of the restored test passed 200 times. One more of its runs ended after 51 s of real time with no failed assertion. It had a limit of 50 s, and a low priority on full cores.
 
