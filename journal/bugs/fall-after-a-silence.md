@@ -31,5 +31,8 @@ The links of `lab/repro/stress/deep-fall.sh` drop packets, which starts a limit 
 | 0.8.0 | 8.4 and 8.4 | | |
 | Before this fix | 11.9 | 16.8 | 15.9 |
 | With it | 9.5 | 18.8, with more elections | 10.0 |
+| And with windows that a stale backlog keeps open | 7.6 and 10.2 | | |
+
+In the second of those two runs, the p90 then stayed at 3 to 6 s to the end. That was not traced. With no fall the script holds.
 
 **Test.** `TestAShortSilenceDoesNotExcuseTheFallThatItBegins`. `TestKnownAFallThatBeginsWithASilenceQueuesTooLong` is expected to fail.
