@@ -295,3 +295,4 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A cheater who checks again](checking-again.md)
 - [A store that answers before it syncs](unsynced-archive.md)
 - [New seeds, before 0.9.0](seeds-0.9.0.md)
+- [Release 0.9.0 beside 0.8.0, on one machine](performance-0.9.0.md)

@@ -9,5 +9,6 @@ The aim is 10,000 new seeds after the last change to consensus. **It has not bee
 |---|---|---|
 | With attested commits and overlapping witnesses | 960, from 1000000 | Nothing was lost. In four, [a new leader on slow disks never committed](bugs/slow-disks-pass-for-hung.md#a-new-leader-that-never-commits) |
 | de221587, which fixes that | 1200, from 1010000 | No seed failed. One batch of 40 failed a check of its own coverage: with five replicas, none of its seeds had a loss with most disks |
+| With two branches, before [vouchers](attested-commits.md#vouchers) were deleted | 1,240, from 2000000 and 2001000 | Nothing was lost. Seed 2000220 found that a force read an unwritten entry, which 222d70d9 fixes. One batch failed a check of its own coverage |
 
 Some simulations play half as many seeds as they are given.

@@ -231,6 +231,11 @@ In each, two disks of three were bad at once, and the third never had the entry.
 | The guard for a leader that commits slowly | It has no planted bug | [A later rule](bugs/slow-disks-pass-for-hung.md#a-new-leader-that-never-commits) covers its test |
 | `TestABatchTakesTheTimeOfOneSync` | Version 4 takes two syncs, as before. Version 5 may take three or four | Three was the first guess. A note can wait for the one before it, which failed 5 runs of 200 |
 | `TestAParkedSaveIsInTheBacklogUntilItsClientCloses` | Its set-up has 0.7 s of backlog, where it had 0.5 | The save was sent before it could be parked, in 21 runs of 1,500. It now passes all 1,500 |
+| `TestKnownARehearsalFindsTooLowACapacityOnThinLinks` | **Deleted.** Its bug is open, with no test | Without the chain it shows in 3 runs of 30, so the test would fail by chance either way |
+| `TestAFollowerLeavesAFeederWhoseLinkIsTooThin` | **Looser:** 60 ticks, where it had 30 | It changed when [two branches replaced the chain](chain.md) |
+| A feeder that is starved | **It has no test** | |
+| A new leader's first save | It takes one more round trip | |
+| The planted bug "A follower never catches up while saves are late" | Dropped | A second guard now cures it, so no test fails with it |
 
 ### Admission's slack
 

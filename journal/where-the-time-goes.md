@@ -256,3 +256,76 @@ The regulator got each of its 230,351 verdicts once and in order, but did not ke
 | `many-tenants` misses at most 100, and the feed keeps up | The lab's clients, and then what is listed above | [Cheaper clients and a quicker feed](backends-side.md), [fair shares](counted-queue.md). None was made for many tenants |
 
 No role is within twice its limit. The next run needs faster machines, twice as many for the load, and 899d2b1c in turn with the release.
+
+## The fifth table
+
+The question was what the whole lab misses now that [the ledger alone](ledger-marks-0.9.0.md) can carry the herd. A model ran `herd` and `many-tenants` once each, on two builds before 0.9.0. With the ledger's own runs, that took about 450 core-hours.
+No run broke a promise, and every honest challenge got a verdict. **All four miss the mark of 100 in a million, and the second pair was worse than the first.**
+The pairs had different machines, so they do not time the code. 0.8.0 was not run in turn: its figures are the fourth table's. The second build had [a change to the window](ledger-marks-0.9.0.md#what-failed) that was later reverted.
+
+| | First `herd` | Second `herd` | First `many-tenants` | Second `many-tenants` |
+|---|---|---|---|---|
+| Build | ff8fd7e9 with the first slack, on the chain | About b79040e8, with branches | As the first | As the second |
+| Machines; coordinators; stations | 81; 21; 38 | 95; 27; 46 | 81; 21; 38 | 95; 27; 46 |
+| Verdicts a second | 99,778 | 99,523 | 88,288 | 88,760 |
+| **Missed in a million** | **949** | **3,991** | **107,215** | **143,355** |
+| Typical wait, and the slowest 1%, ms | 181, 574 | 172, 638 | 261, no verdict | 403, no verdict |
+| Provable confirmed, % | 92.9 | 93.7 | 83.9 | 82.2 |
+| Refusals for the ledger; coordinators; verifiers; a subject | 0; 0; 3,837; 0 | 16,559; 0; 520; 1,089 | 90,116; 331,811; 422; 0 | 296,774; 117,197; 1,242; 419 |
+| The pause at the cut, ms | 243 | 230 | 166 | 537 |
+| Coordinators, µs a check | 579 | 599 | 810 | 937 |
+| Cores of coordinators and replicas | 67 | 69 | 81 | 94 |
+| Hosts took of a role's machines on average, and of the worst one, % | 2 to 7, 31 | 6 to 7, 37 | 2 to 8, 33 | 6 to 11, 36 |
+| The regulator's feed at p50 and p99, s | | | 2.9, 33 | 13, 41 |
+
+The rest is of the second `herd`.
+
+| At the peak | Measured | Limit, and how it is counted |
+|---|---|---|
+| Typical wait, ms | 172 | About 39: 22 of flight, 7 for the roll call and 10 to the nearest other zone. An attested commit adds 10 |
+| Slowest 1%, ms | 638 | About 87: one quiet machine's p99, half of which is flight |
+| Coordinators, µs a check | 599 | 115: signatures, the judge and system calls, in full batches |
+| Replicas | 94 | 40: a full leader's 11.5, and 7 for each follower |
+| Verifiers | 1,025 | 370: 5.3 exchanges of 70 µs, or 160 if the judge checks the answers |
+| The lab: load, delay lines, proxies | 547, 644, 196 | |
+
+| Phase, ms | Half done | 90% | 99% | The last |
+|---|---|---|---|---|
+| The whole wait | 172 | 257 | 638 | No verdict |
+| Asking | 15 | 27 | 55 | 459 |
+| Of that, the lab's generator was late | 0.9 | 1.6 | 6.2 | 104 |
+| Measuring, over flight time | 24 | 56 | 112 | 1,413 |
+| Of that, in the lab | 11 | 28 | 64 | 317 |
+| Of that, in the verifier that reported last | 11 | 32 | 71 | 308 |
+| Submitting | 108 | 160 | 448 | 966 |
+| In coordinators: the ask; until judged; the roll call; saving | 4.0; 7.7; 13; 72 | | 29; 29; 80; 396 | |
+| Of saving, the commit; its sync; its attestation | 31; 2.1; 18 | | 155; 18; 52 | |
+
+| Machines, mean % of their cores | User | Kernel | Taken by the host | Idle for the disk | Idle | Of user and kernel, not ours (tunnels) | Mbit/s out |
+|---|---|---|---|---|---|---|---|
+| Load | 23 | 26 | 7, up to 15 | 0 | 45 | 20 | 172 |
+| Verifiers, with their delay lines | 29 | 34 | 7, up to 37 | 0 | 29 | 11 | 38 |
+| Coordinators, with their proxies | 24 | 25 | 6, up to 20 | 0.2 | 45 | 18 | 170 |
+| The busiest replica | 20 | 28 | 4 | 2.3 | 46 | 18 | 965 |
+| All replicas | 14 | 22 | 6, up to 15 | 1.9 | 56 | 13 | 434 |
+
+| Verdicts, mean ms | Wait | Generator late | Asking | Flight | Lab | Verifier | Prover | Submitting |
+|---|---|---|---|---|---|---|---|---|
+| The middle fifth | 172 | 1.1 | 16 | 18 | 13 | 15 | 0.3 | 109 |
+| The slowest 1% | 656 | 1.1 | 41 | 63 | 18 | 22 | 7.6 | 503 |
+
+**Why the last were last:** they waited for the ledger. The slowest 1% spent 503 of their 656 ms in submitting. The slowest second was that of the cut, with a typical wait of 412 ms, and it missed only 76 checks.
+Most misses came in one second, ten seconds into the cut, when every save needed all three replicas that were left. Verdicts dipped to 83,262 in second 44, and 16,408 asks were refused in second 45. Commits averaged 42 and 47 ms in those seconds, and the lead did not move. The dip was not traced.
+
+### What stands in the way of 0.9.0
+
+| Mark | What stands in the way, and the measurement |
+|---|---|
+| The herd misses at most 100 | **Full verifiers.** They caused 3,837 of the first run's 4,305 misses, around New York, on stations that were 78 to 89% busy. With 46 stations they caused 520 |
+| | **One short dip of the ledger** cost the second run 16,078 checks, where the mark allows 453 in all |
+| | **The scenario's busiest bettor** met a subject's limit 1,089 times in the second run |
+| `many-tenants` misses at most 100 | **Coordinators' CPU.** In the first run the 14 that the cut left were full, at 810 µs a check against the herd's 579. Their profile is flat. The extra is smaller reads and writes on more streams, and about 2% each for admission's accounts and the lab's scraping |
+| | **Commits still slow down beside replicas that are half idle.** In the second run they rose from 37 to 218 ms before any fault, with syncs under 5 ms and the applier at most 41% busy. The lead moved at the cut, and again 9 s later. The cause was not traced |
+| | **Catching up.** After the zone's return, commits reached 379 ms in the first run and 293 in the second. When the load ended, the furthest replica was still 244,152 and 1,078,402 verdicts behind |
+| The regulator's feed keeps up | It lags by tens of seconds |
+| 40 cores | Coordinators alone take 58 to 83. No role is within twice its limit |
