@@ -90,3 +90,4 @@ One machine cannot carry 100,000 saves a second through five replicas, and loopb
 
 1. With the cures, does the ledger carry that rate through a zone's loss, and from 200 tenants whose callers repeat? Eight machines are the fewest that give each replica its own, and each site its callers.
 2. Are these also the whole lab's first causes, and what is the next? That takes the last run's 38 stations, 21 coordinators and five replicas. Its load machines were full, so there are 16 and one that leads: 81 machines, and seven spares.
+3. That run's misses were full verifiers and full coordinators. Does the herd hold with the 27 coordinators that the sizing guide asks for, eight more stations, and the branches in place of the chain? That is 95 machines, and seven spares.
