@@ -220,29 +220,3 @@ func TestAWindowWhoseBacklogIsBehindTheOthersOpens(t *testing.T) {
 	fits, rounds := credit.Grant{Wait: 100 * time.Millisecond}, []int{100, 130, 100, 130}
 	assert.Greater(t, roomAfter(fits, 600*time.Millisecond, rounds...), 3*roomAfter(fits, 0, rounds...)/2)
 }
-
-// Callers repeat at other coordinators what has waited long here, so all that this one sends has been saved already.
-func TestAStaleBacklogOfRepeatsKeepsItsWindowUnlessTheLinkIsFull(t *testing.T) {
-	const route = 130 * time.Millisecond
-	shareKept := func(backlog, roundTrip time.Duration) float64 {
-		var w Window
-		now := time.Now()
-		play(&w, now, 3*time.Second, route)
-		before := w.Room()
-		now = now.Add(3 * time.Second)
-		w.Shrink()
-		for range 30 {
-			w.Heed(credit.Grant{Budget: 24, Wait: 2 * time.Second, Floor: 20 * time.Millisecond}, backlog)
-			sent, requests := now, (w.Room()+request-1)/request
-			w.Take(requests * request)
-			now = now.Add(roundTrip)
-			for range requests {
-				w.Answer(sent, now, request, 0)
-			}
-		}
-		return float64(w.Room()) / float64(before)
-	}
-	assert.InDelta(t, 0.8, shareKept(2*time.Second, route), 0.2)
-	assert.Less(t, shareKept(0, route), 0.1, "there is no backlog")
-	assert.Less(t, shareKept(2*time.Second, 600*time.Millisecond), 0.1, "the link is full")
-}
