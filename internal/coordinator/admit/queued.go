@@ -48,6 +48,7 @@ type queued struct {
 	own               credit.Grant
 	apart             bool // Any limit is its own: its work waits far longer than the others', or the leader's last word set none.
 	silent, waryUntil time.Duration
+	stall, stalledAt  time.Duration // the last wait of over credit.LongestBacklog, and when it was measured
 	piledUp           int     // work that has arrived since any was served
 	due               float64 // admitted asks a second whose work would be arriving now
 	worked            float64 // work a second, over about the time that Busy is taken over
@@ -62,7 +63,7 @@ func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
 		q.claimedAt = now
 		q.own = q.bank.Claim(now, 0, q.claim.After(q.own))
 		if q.leader != nil {
-			q.leader.Claim(q.claim)
+			q.leader.Claim(q.claimForLeader(now))
 		}
 	}
 	stalled := q.silent > q.longestSilence()
@@ -71,6 +72,20 @@ func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
 		q.bank.Stalled()
 	}
 	return q.choose(now), stalled
+}
+
+// claimForLeader repeats a long stall's wait for a moment, unless the leader has set a limit. It sets one at once if it sees that
+// wait beside a flood, but the callers that the stall held up may ask again only after the first quick answers.
+func (q *queued) claimForLeader(now time.Duration) credit.Claim {
+	claim := q.claim
+	granted, fresh := q.leader.Grant()
+	switch {
+	case claim.Wait > credit.LongestBacklog:
+		q.stall, q.stalledAt = claim.Wait, now
+	case now < q.stalledAt+afterStall && (!fresh || granted.Budget == 0):
+		claim.Wait = max(claim.Wait, q.stall)
+	}
+	return claim
 }
 
 // longestSilence is how long the resource may serve nothing before it counts as stalled.

@@ -201,3 +201,21 @@ func TestACoordinatorWhoseChecksAreInTimeHeedsTheLeader(t *testing.T) {
 		assert.Equal(t, limited, g.Budget > 0, wait)
 	}
 }
+
+// The first answers after a stall show its whole length, and the next are quick. Only then do the callers ask again.
+func TestTheLeaderHearsOfALongStallUntilItsCallersAreBack(t *testing.T) {
+	leader := new(granting)
+	q := queued{leader: leader}
+	told := func(now, wait time.Duration) time.Duration {
+		q.claim.Wait = wait
+		return q.claimForLeader(now).Wait
+	}
+	assert.Equal(t, 600*ms, told(time.Second, 600*ms))
+	assert.Equal(t, 13*ms, told(1050*ms, 13*ms), "a failover is no stall")
+	assert.Equal(t, 5*time.Second, told(9*time.Second, 5*time.Second))
+	assert.Equal(t, 5*time.Second, told(9300*ms, 13*ms))
+	assert.Equal(t, 13*ms, told(9500*ms, 13*ms))
+	told(20*time.Second, 5*time.Second)
+	leader.Budget = 100
+	assert.Equal(t, 13*ms, told(20100*ms, 13*ms), "the leader has set its limit")
+}
