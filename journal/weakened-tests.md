@@ -234,7 +234,7 @@ In each, two disks of three were bad at once, and the third never had the entry.
 | `TestKnownARehearsalFindsTooLowACapacityOnThinLinks` | **Deleted.** Its bug is open, with no test | Without the chain it shows in 3 runs of 30, so the test would fail by chance either way |
 | `TestAFollowerLeavesAFeederWhoseLinkIsTooThin` | **Looser:** 60 ticks, where it had 30 | It changed when [two branches replaced the chain](chain.md) |
 | A feeder that is starved | **It has no test** | Its test was of the chain, and was deleted with it |
-| A new leader's first save | It takes one more round trip | It counts the attested commit, which vouchers had hidden. This change had no second reader |
+| A new leader's first save | It takes one more round trip | It counts the attested commit, which vouchers had hidden. A second reader found its margin as tight as before |
 | The planted bug "A follower never catches up while saves are late" | Dropped | A second guard now cures it, so no test fails with it |
 
 ### Admission's slack

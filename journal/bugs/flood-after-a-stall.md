@@ -5,7 +5,7 @@
 - **Cause.** Since [the slack](../slack.md), a coordinator leaves such a flood to the leader 400 ms after a stall. The leader's rule for a stall needs the long wait and the high demand in the same step.
   In the bad runs that wait showed for two steps or none, and the callers asked again just after. The other rules then waited for a settled rate, or for a backlog of 750 ms.
 - **Fix.** A coordinator repeats a wait of over 1.5 s in its claims for 400 ms, unless the leader has set a limit. Without that exception, a route that has grown cost 2% of a load in the simulation.
-- **Test.** `TestTheLeaderHearsOfALongStallUntilItsCallersAreBack`, and `rush`. The fix had no second reader.
+- **Test.** `TestTheLeaderHearsOfALongStallUntilItsCallersAreBack`, and `rush`. A second reader, a model, only read the fix. It notes that callers who return from a stall at 1.15 times the capacity can now meet a limit for 400 ms longer.
 
 | What failed | Runs of `rush` | Why |
 |---|---|---|

@@ -49,11 +49,11 @@ type queued struct {
 	apart             bool // Any limit is its own: its work waits far longer than the others', or the leader's last word set none.
 	silent, waryUntil time.Duration
 	stall, stalledAt  time.Duration // the last wait of over credit.LongestBacklog, and when it was measured
-	piledUp           int     // work that has arrived since any was served
-	due               float64 // admitted asks a second whose work would be arriving now
-	worked            float64 // work a second, over about the time that Busy is taken over
-	repeats           float64 // the share of the work that turns out a repeat
-	taken             float64 // asks since the last claim
+	piledUp           int           // work that has arrived since any was served
+	due               float64       // admitted asks a second whose work would be arriving now
+	worked            float64       // work a second, over about the time that Busy is taken over
+	repeats           float64       // the share of the work that turns out a repeat
+	taken             float64       // asks since the last claim
 }
 
 func (q *queued) grant(now time.Duration, u use) (credit.Grant, bool) {
