@@ -56,7 +56,14 @@ func TestAFollowerSendsThePacks(t *testing.T) {
 }
 
 // The replica whose turn is first cannot reach the archive here, as if it had yet to make the packs.
+// One play in four would pass even if the stand-in waited for each pack, so there are five.
 func TestOneFollowerStandsInForAnotherThatSendsNoPacks(t *testing.T) {
+	for _, play := range []string{"a", "b", "c", "d", "e"} {
+		t.Run(play, testOneFollowerStandsIn)
+	}
+}
+
+func testOneFollowerStandsIn(t *testing.T) {
 	simtest.Test(t, func(t *testing.T) {
 		archive, cluster := new(packtest.Archive), ledgertest.New(t, 5)
 		var mu sync.Mutex
